@@ -14,6 +14,12 @@ std::atomic<FileSystem*>& get_current_file_system() {
   return file_system;
 }
 
+thread_local std::atomic<int>* call_counter = nullptr;
+
+void reset_call_counter() {
+  if (call_counter != nullptr) *call_counter = 0;
+}
+
 std::optional<FileSystem::Path> convert_result(FileSystem::Path path, const std::error_code& error) {
   if (!error) return path;
   errno = error.value();
@@ -58,6 +64,7 @@ int FileSystem::access(const Path& path, int mode) { return ::access(path.c_str(
 int FileSystem::scandir(const Path& path, const std::function<void(std::string)>& visit) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
+    reset_call_counter();
     visit(entry->path().filename());
   }
   errno = error.value();
@@ -117,7 +124,14 @@ int FileSystem::sync_file_range(int descriptor, off_t offset, off_t size, unsign
 
 int FileSystem::fsync(int descriptor, SyncSite /*site*/) { return TEMP_FAILURE_RETRY(::fsync(descriptor)); }
 
-FileSystem& get_file_system() { return *get_current_file_system(); }
+FileSystem& get_file_system() {
+  reset_call_counter();
+  return *get_current_file_system();
+}
+
+ScopedCallCounterReset::ScopedCallCounterReset(std::atomic<int>& counter) { call_counter = &counter; }
+
+ScopedCallCounterReset::~ScopedCallCounterReset() { call_counter = nullptr; }
 
 ScopedFileSystem::ScopedFileSystem(FileSystem& file_system)
     : previous_(get_current_file_system().exchange(&file_system)) {}

@@ -5,6 +5,7 @@
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <optional>
@@ -77,6 +78,16 @@ class FileSystem {
 
 // Returns the file system of the process. Like the kernel's mounts, it is shared by all threads.
 FileSystem& get_file_system();
+
+// While it exists, the current thread sets `counter` to zero before each call to the file system, and after each name
+// of a listing. A watchdog that increments it can thus tell a long series of calls from one that hangs.
+class ScopedCallCounterReset {
+ public:
+  explicit ScopedCallCounterReset(std::atomic<int>& counter);
+  ScopedCallCounterReset(const ScopedCallCounterReset&) = delete;
+  ScopedCallCounterReset& operator=(const ScopedCallCounterReset&) = delete;
+  ~ScopedCallCounterReset();
+};
 
 // Replaces the file system of the process while it exists. No call may be in progress when it is destroyed.
 class ScopedFileSystem {

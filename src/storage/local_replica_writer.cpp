@@ -62,13 +62,21 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
     }
     const MutexLock lock(mutex_);
     if (!file_) {
-      // Creating a file can block as long as the disk hangs.
-      if (write_.is_redundant()) disk_.check_not_stalled();
-      std::shared_ptr<io::File> file = disk_.create_scratch_file();
-      if (write_.expected_size() > 0) file->preallocate(0, write_.expected_size());
+      std::shared_ptr<io::File> file = create_file();
+      if (write_.expected_size() > 0) run_call([file, size = write_.expected_size()] { file->preallocate(0, size); });
       file_ = std::move(file);
     }
     return file_;
+  }
+
+  std::shared_ptr<io::File> create_file() const {
+    return disk_.create_scratch_file(stop_source_.get_token(), get_stall_policy());
+  }
+
+  void run_call(std::function<void()> function) const {
+    disk_.run_call(
+        {.path = disk_.get_directory(), .stop = stop_source_.get_token(), .stall_policy = get_stall_policy()},
+        std::move(function));
   }
 
   io::DiskRequest make_write_request(std::shared_ptr<io::File> file, std::uint64_t offset,
@@ -96,10 +104,10 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
                     written_bytes_.load());
     }
     const std::shared_ptr<io::File> data_file = open_file();
-    data_file->truncate(size);
-    const std::shared_ptr<io::File> checksum_file = disk_.create_scratch_file();
+    run_call([data_file, size] { data_file->truncate(size); });
+    const std::shared_ptr<io::File> checksum_file = create_file();
     disk_.submit(make_write_request(checksum_file, 0, checksums)).wait(stop);
-    checksum_file->truncate(checksums->size());
+    run_call([checksum_file, size = checksums->size()] { checksum_file->truncate(size); });
     directory_.commit_file(write_.dataset_id(), write_.file_id(), data_file, checksum_file, stop, get_stall_policy());
     const MutexLock lock(mutex_);
     file_.reset();

@@ -58,6 +58,8 @@ void TransferMemory::serve_requests() {
     const std::size_t size = requests_.front().size;
     Buffer buffer = borrowed_bytes_ + size <= max_borrowed_bytes_ ? arena_->try_borrow(size) : Buffer();
     if (!buffer) buffer = reserve_->try_allocate(size);
+    // A reserve that has replaced quarantined memory is not contiguous. This is the only thread that allocates from it.
+    if (!buffer && reserve_->get_free_bytes() == reserve_->get_capacity()) buffer = reserve_->allocate(size);
     if (!buffer) break;
     buffer.resize(size);
     borrowed_bytes_ += size;

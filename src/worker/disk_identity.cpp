@@ -4,6 +4,7 @@
 
 #include "io/disk/disk_marker.h"
 #include "io/paths.h"
+#include "io/small_file.h"
 #include "util/concurrency/wait.h"
 #include "util/logging.h"
 
@@ -11,6 +12,10 @@ namespace pipesort::worker {
 namespace {
 
 constexpr Seconds kMountPollInterval{0.25};
+
+std::filesystem::path get_initialization_request_path(const std::filesystem::path& directory) {
+  return directory / "initialize";
+}
 
 FileDescriptor lock_directory(const std::filesystem::path& directory) {
   FileDescriptor descriptor = io::get_file_system().open(directory, O_RDONLY | O_DIRECTORY, 0);
@@ -34,8 +39,9 @@ DiskIdentities::DiskIdentities(io::DiskSet& disks, const std::stop_token& stop)
 bool DiskIdentities::try_attach_all_disks() {
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
     const std::filesystem::path marker_path = io::get_disk_marker_path(disks_.get_disk(index).get_directory());
-    if (io::is_accessible(marker_path)) new_disk_indexes_.clear();
+    if (io::is_accessible(marker_path)) clear_new_disks();
   }
+  request_initialization();
   bool has_usable_disk = false;
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
     try {
@@ -58,26 +64,50 @@ void DiskIdentities::attach_disk(std::size_t disk_index) {
   const std::filesystem::path marker_path = io::get_disk_marker_path(directory);
   attachment.marker = io::get_file_system().open(marker_path, O_PATH, 0);
   if (!attachment.marker) io::throw_io_error(errno, "cannot open " + marker_path.string());
+  attachment.marker_status = io::read_status(attachment.marker, marker_path);
   const MutexLock lock(mutex_);
   attachments_[disk_index] = std::move(attachment);
 }
 
+// After a crash between two markers, the worker is not new any more. The requests then cover its remaining disks.
+void DiskIdentities::request_initialization() {
+  for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
+    if (!is_new_disk(index)) continue;
+    try {
+      io::write_file_atomically(get_initialization_request_path(disks_.get_disk(index).get_directory()), "");
+    } catch (const IoError&) {
+      // attach_disk() reports the error.
+    }
+  }
+}
+
+bool DiskIdentities::is_new_disk(std::size_t disk_index) const {
+  const MutexLock lock(mutex_);
+  return new_disk_indexes_.contains(disk_index);
+}
+
+void DiskIdentities::clear_new_disks() {
+  const MutexLock lock(mutex_);
+  new_disk_indexes_.clear();
+}
+
 std::uint64_t DiskIdentities::read_or_create_marker(std::size_t disk_index) {
   const std::filesystem::path& directory = disks_.get_disk(disk_index).get_directory();
-  if (const std::optional<std::uint64_t> disk_id = io::read_disk_marker(directory)) {
-    if (new_disk_indexes_.contains(disk_index)) new_disk_indexes_.clear();
-    return *disk_id;
-  }
-  const std::filesystem::path request_path = directory / "initialize";
-  const bool is_requested = io::get_file_system().unlink(request_path) == 0;
-  if (!new_disk_indexes_.contains(disk_index) && !is_requested) {
+  const std::filesystem::path request_path = get_initialization_request_path(directory);
+  std::optional<std::uint64_t> disk_id = io::read_disk_marker(directory);
+  if (disk_id) {
+    if (is_new_disk(disk_index)) clear_new_disks();
+  } else if (is_new_disk(disk_index) || io::is_accessible(request_path)) {
+    disk_id = io::create_disk_marker(directory);
+    spdlog::info("disk_initialized directory={}", quote_log_value(directory.string()));
+    const MutexLock lock(mutex_);
+    new_disk_indexes_.erase(disk_index);
+  } else {
     throw IoError("{} has no disk marker, so it may not be mounted; for a new disk, create {}", directory.string(),
                   request_path.string());
   }
-  const std::uint64_t disk_id = io::create_disk_marker(directory);
-  new_disk_indexes_.erase(disk_index);
-  spdlog::info("disk_initialized directory={}", quote_log_value(directory.string()));
-  return disk_id;
+  io::get_file_system().unlink(request_path);
+  return *disk_id;
 }
 
 void DiskIdentities::detach_disk(std::size_t disk_index, const std::string& failure) {
@@ -100,9 +130,13 @@ pb::DiskStatus DiskIdentities::get_disk_status(std::size_t disk_index) const {
 void DiskIdentities::detect_unmounted_disks() {
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
     const io::Disk& disk = disks_.get_disk(index);
-    MutexLock lock(mutex_);
     if (!disk.is_usable()) continue;
-    if (io::is_same_file(io::get_disk_marker_path(disk.get_directory()), attachments_[index].marker.get())) continue;
+    const io::FileStatus marker = disk.query_marker_status();
+    MutexLock lock(mutex_);
+    const io::FileStatus& expected = attachments_[index].marker_status;
+    if (!disk.is_usable() || (marker.inode == expected.inode && marker.file_system_id == expected.file_system_id)) {
+      continue;
+    }
     lock.unlock();
     detach_disk(index,
                 fmt::format("{} has lost its disk marker, so it may not be mounted", disk.get_directory().string()));
@@ -110,8 +144,11 @@ void DiskIdentities::detect_unmounted_disks() {
 }
 
 bool DiskIdentities::may_disk_return(std::size_t disk_index) const {
+  const io::Disk& disk = disks_.get_disk(disk_index);
+  // An abandoned call could change the directory after it has been scanned.
+  if (disk.has_running_call()) return false;
   const MutexLock lock(mutex_);
-  return !attachments_[disk_index].failure.empty() || disks_.get_disk(disk_index).has_resumed();
+  return !attachments_[disk_index].failure.empty() || disk.has_resumed();
 }
 
 bool DiskIdentities::try_attach_disk(std::size_t disk_index, const std::function<void()>& scan_files) {

@@ -17,7 +17,7 @@ namespace pipesort::worker {
 // While no disk has shown a marker, the worker is new and each disk gets one. Otherwise a disk without a marker is
 // taken to be unmounted and is marked failed, unless the operator has created the file DISK/initialize.
 //
-// Thread-safe, except that calls of try_attach_disk() must not overlap.
+// Thread-safe, except that calls of try_attach_disk() for one disk must not overlap.
 class DiskIdentities {
  public:
   // Waits until a disk is usable. Throws RefusedError if another process holds a disk, InvalidInputError if a file
@@ -43,20 +43,24 @@ class DiskIdentities {
     FileDescriptor lock;
     // Keeps the marker's path in the kernel's cache, and its inode number in use.
     FileDescriptor marker;
+    io::FileStatus marker_status;
     // Why the disk is not attached.
     std::string failure;
   };
 
   // Throws as the constructor does, and IoError or CorruptionError if the disk is not usable.
   void attach_disk(std::size_t disk_index);
+  void request_initialization();
+  bool is_new_disk(std::size_t disk_index) const;
+  void clear_new_disks();
   std::uint64_t read_or_create_marker(std::size_t disk_index);
   void detach_disk(std::size_t disk_index, const std::string& failure);
   bool try_attach_all_disks();
 
   io::DiskSet& disks_;
-  // The disks that get a marker without the operator's request.
-  std::set<std::size_t> new_disk_indexes_;
   mutable Mutex mutex_;
+  // The disks that get a marker without the operator's request.
+  std::set<std::size_t> new_disk_indexes_ GUARDED_BY(mutex_);
   std::vector<Attachment> attachments_ GUARDED_BY(mutex_);
 };
 

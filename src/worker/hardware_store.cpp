@@ -87,13 +87,14 @@ void HardwareStore::store_hardware(const pb::NodeHardware& measured) {
     hardware_.set_link_bytes_per_second(measured.link_bytes_per_second());
   }
   for (int index = 0; index < measured.disks_size(); ++index) {
-    const io::Disk& disk = disks_.get_disk(index);
+    io::Disk& disk = disks_.get_disk(index);
     if (disk.get_available_bytes() == 0 || measured.disks(index).read_bytes_per_second() == 0) continue;
     pb::StoredCalibration stored;
     stored.set_format_version(kFormatVersion);
     *stored.mutable_disk() = measured.disks(index);
     stored.set_link_bytes_per_second(measured.link_bytes_per_second());
-    io::write_file_atomically(get_calibration_path(disk), format_json(stored) + "\n");
+    const std::filesystem::path path = get_calibration_path(disk);
+    disk.run_call({.path = path}, [path, text = format_json(stored) + "\n"] { io::write_file_atomically(path, text); });
   }
 }
 

@@ -4,11 +4,11 @@ import json
 import re
 import resource
 import shutil
-import subprocess
 from pathlib import Path
 
 import pytest
 
+from harness.mounts import mount_bindfs
 from harness.program import EXIT_INVALID_INPUT, run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
@@ -33,12 +33,8 @@ def fuse_directory(tmp_path):
     """A directory on a file system without O_TMPFILE."""
     backing_directory, mount_point = tmp_path / "backing", tmp_path / "mount"
     backing_directory.mkdir()
-    mount_point.mkdir()
-    result = subprocess.run(["bindfs", "--no-allow-other", backing_directory, mount_point], capture_output=True)
-    if result.returncode != 0:
-        pytest.skip(f"this user cannot mount FUSE file systems: {result.stderr}")
-    yield mount_point
-    subprocess.run(["fusermount", "-u", "-z", mount_point], check=True)
+    with mount_bindfs(backing_directory, mount_point):
+        yield mount_point
 
 
 def test_worker_that_returns_after_a_repair_frees_its_replaced_replicas(start_cluster):

@@ -51,7 +51,7 @@ class DiskProbe {
       : disk_(disk),
         effort_(effort),
         stop_(std::move(stop)),
-        file_(disk.create_scratch_file()),
+        file_(disk.create_scratch_file(stop_)),
         buffer_(std::make_shared<Buffer>(arena.allocate(kRequestsInFlight * kMaxRequestBytes, stop_))) {
     // Incompressible, because some devices and file systems compress or skip zeros.
     const std::span words(reinterpret_cast<std::uint64_t*>(buffer_->data()), buffer_->size() / sizeof(std::uint64_t));

@@ -12,6 +12,7 @@ namespace {
 
 // A disk at a hundredth of its rate still finishes a piece of a request in less time.
 constexpr double kUnresponsiveSeconds = 2 * kStallSeconds;
+constexpr std::size_t kDiskCallThreadCount = 4;
 
 std::unique_ptr<Device> create_device(const DiskOptions& options) {
   if (options.emulation_file.empty()) return std::make_unique<RealDevice>();
@@ -20,6 +21,10 @@ std::unique_ptr<Device> create_device(const DiskOptions& options) {
     read_disk_emulation(options.emulation_file);
   }
   return std::make_unique<EmulatedDevice>(options.emulation_file);
+}
+
+double limit_rate_by_call(double bytes_per_second, double call_seconds) {
+  return call_seconds > kMaxLatencySeconds ? std::min(bytes_per_second, kIoAlignment / call_seconds) : bytes_per_second;
 }
 
 MutableBytes get_padded_bytes(const Buffer& buffer) { return {buffer.data(), round_up(buffer.size(), kIoAlignment)}; }
@@ -32,7 +37,8 @@ Disk::Disk(const DiskOptions& options, std::unique_ptr<Device> device)
     : directory_(options.directory),
       io_timeout_(options.io_timeout),
       device_(std::move(device)),
-      dispatcher_(std::make_shared<DiskDispatcher>(directory_, io_timeout_, device_, FileSystemRole::kOwn)) {
+      dispatcher_(std::make_shared<DiskDispatcher>(directory_, io_timeout_, device_, FileSystemRole::kOwn)),
+      calls_(std::make_shared<CallQueue>(kDiskCallThreadCount)) {
   try {
     try_recover();
   } catch (const IoError& error) {
@@ -43,6 +49,7 @@ Disk::Disk(const DiskOptions& options, std::unique_ptr<Device> device)
 Disk::~Disk() {
   dispatcher_->shut_down();
   for (const auto& dispatcher : list_external_dispatchers()) dispatcher->shut_down();
+  for (CallQueue* calls : list_call_queues()) calls->shut_down(io_timeout_);
 }
 
 DiskDispatcher& Disk::choose_dispatcher(const File& file) {
@@ -107,14 +114,31 @@ void Disk::sync(std::shared_ptr<File> file, const std::stop_token& stop, SyncSit
   submit_sync(std::move(file), StallPolicy::kWait, site).wait(stop);
 }
 
-std::shared_ptr<File> Disk::create_scratch_file() {
-  dispatcher_->check_usable();
+void Disk::submit_call(CallOptions options, std::function<void()> function, DiskCallback callback) {
   try {
-    return File::create_anonymous(directory_);
-  } catch (const DiskFailedError& error) {
-    handle_device_error(IoDirection::kWrite, error.what());
-    throw;
+    dispatcher_->check_usable();
+    if (options.stall_policy != StallPolicy::kWait) check_not_stalled();
+  } catch (const IoError&) {
+    return callback({.error = std::current_exception()});
   }
+  auto classify_error = [dispatcher = dispatcher_, direction = options.direction, function = std::move(function)] {
+    try {
+      function();
+    } catch (const DiskFailedError& error) {
+      dispatcher->handle_device_error(direction, error.what());
+      throw;
+    }
+  };
+  calls_->submit(std::move(options), std::move(classify_error), std::move(callback));
+}
+
+std::shared_ptr<File> Disk::open_file(const CallOptions& options,
+                                      std::shared_ptr<File> (*open)(const std::filesystem::path&)) {
+  return run_call(options, [calls = calls_, open, path = options.path] { return calls->adopt_file(open(path)); });
+}
+
+std::shared_ptr<File> Disk::create_scratch_file(const std::stop_token& stop, StallPolicy stall_policy) {
+  return open_file({.path = directory_, .stop = stop, .stall_policy = stall_policy}, File::create_anonymous);
 }
 
 DeclaredBytes Disk::declare_reads(std::uint64_t bytes) { return {declared_read_bytes_, bytes}; }
@@ -132,7 +156,9 @@ void Disk::set_rates(const pb::DiskRates& rates) { dispatcher_->set_rates(rates)
 
 pb::DiskRates Disk::get_rates() const { return dispatcher_->get_statistics().calibrated_rates; }
 
-double Disk::get_bytes_per_second() const { return dispatcher_->get_statistics().bytes_per_second; }
+double Disk::get_bytes_per_second() const {
+  return limit_rate_by_call(dispatcher_->get_statistics().bytes_per_second, calls_->get_running_seconds());
+}
 
 std::array<double, 2> Disk::get_recent_rates() const { return dispatcher_->get_statistics().recent_rates; }
 
@@ -147,19 +173,20 @@ pb::DiskUsage Disk::get_usage() const {
 }
 
 std::uint64_t Disk::get_available_bytes() const {
-  return is_usable() && dispatcher_->get_write_failure().empty() ? device_->get_available_bytes(directory_) : 0;
+  return is_usable() && dispatcher_->get_write_failure().empty() ? monitor_.query_state().space.available : 0;
 }
 
 pb::DiskStatus Disk::get_status() const {
   pb::DiskStatus status;
   status.set_directory(directory_.string());
   status.set_failure(dispatcher_->get_failure());
-  status.set_available_bytes(get_available_bytes());
   status.set_write_failure(dispatcher_->get_write_failure());
-  if (status.failure().empty()) status.set_total_bytes(get_space_bytes(directory_).total);
+  const SpaceBytes space = status.failure().empty() ? monitor_.query_state().space : SpaceBytes();
+  status.set_available_bytes(status.write_failure().empty() ? space.available : 0);
+  status.set_total_bytes(space.total);
   status.set_file_system_id(file_system_id_);
   status.set_is_stalled(status.failure().empty() && is_stalled());
-  status.set_is_unresponsive(status.is_stalled() && dispatcher_->get_backlog().running_seconds >= kUnresponsiveSeconds);
+  status.set_is_unresponsive(status.is_stalled() && get_backlog().running_seconds >= kUnresponsiveSeconds);
   status.set_current_bytes_per_second(get_bytes_per_second());
   return status;
 }
@@ -174,19 +201,33 @@ void Disk::handle_device_error(IoDirection direction, const std::string& message
   dispatcher_->handle_device_error(direction, message);
 }
 
-bool Disk::has_resumed() const { return dispatcher_->has_resumed(); }
+bool Disk::has_resumed() const { return dispatcher_->has_resumed() && !has_running_call(); }
+
+bool Disk::has_running_call() const { return std::ranges::any_of(list_call_queues(), &CallQueue::has_running_call); }
 
 bool Disk::try_recover() {
   file_system_id_ = File::open_directory(directory_)->get_file_system_id();
+  monitor_.refresh_state();
   return dispatcher_->try_recover();
 }
 
 DiskBacklog Disk::measure_backlog() {
   dispatcher_->remove_cancelled_operations();
-  return dispatcher_->get_backlog();
+  return get_backlog();
 }
 
-void Disk::set_stalled(bool is_stalled) { dispatcher_->set_stalled(is_stalled); }
+DiskBacklog Disk::get_backlog() const {
+  DiskBacklog backlog = dispatcher_->get_backlog();
+  const double call_seconds = calls_->get_running_seconds();
+  backlog.bytes_per_second = limit_rate_by_call(backlog.bytes_per_second, call_seconds);
+  backlog.running_seconds = std::max(backlog.running_seconds, call_seconds);
+  return backlog;
+}
+
+void Disk::set_stalled(bool is_stalled) {
+  dispatcher_->set_stalled(is_stalled);
+  if (is_stalled) calls_->fail_redundant_calls(dispatcher_->make_stall_error());
+}
 
 bool Disk::is_stalled() const { return dispatcher_->is_stalled(); }
 
@@ -197,6 +238,14 @@ void Disk::check_not_stalled() const {
 void Disk::enforce_deadline() {
   dispatcher_->enforce_deadline();
   for (const auto& dispatcher : list_external_dispatchers()) dispatcher->enforce_deadline();
+  for (CallQueue* calls : list_call_queues()) {
+    if (const auto reason = calls->check_deadline(io_timeout_)) dispatcher_->mark_timed_out(*reason);
+  }
+  try {
+    dispatcher_->check_usable();
+  } catch (const IoError&) {
+    for (CallQueue* calls : list_call_queues()) calls->fail_all_calls(std::current_exception());
+  }
 }
 
 }  // namespace pipesort::io

@@ -5,8 +5,10 @@
 #include <memory>
 #include <string>
 
+#include "io/disk/call_queue.h"
 #include "io/disk/declared_bytes.h"
 #include "io/disk/device.h"
+#include "io/disk/directory_monitor.h"
 #include "io/disk/disk_request.h"
 #include "io/disk/stall_detector.h"
 #include "proto/common.pb.h"
@@ -21,7 +23,7 @@ struct DiskOptions {
   std::filesystem::path directory;
   // Empty for a real disk. Otherwise the file that configures the emulation; see io/disk_emulation.h.
   std::filesystem::path emulation_file;
-  // A request that the device has not finished this long after its start marks the disk failed.
+  // A request or system call that has not finished this long after its start marks the disk failed.
   Seconds io_timeout{60};
 };
 
@@ -58,8 +60,23 @@ class Disk {
   Buffer write(std::shared_ptr<File> file, std::uint64_t offset, Buffer buffer, const std::stop_token& stop = {});
   void sync(std::shared_ptr<File> file, const std::stop_token& stop = {}, SyncSite site = SyncSite::get_caller());
 
-  // Creates an anonymous file in the directory. Throws DiskFailedError if the disk has failed.
-  std::shared_ptr<File> create_scratch_file();
+  // CallQueue::submit() and CallQueue::run() for the directory's file system. A call is treated as a request is: it
+  // fails on a failed disk, its device error is classified, and its delay can stall or fail the disk.
+  void submit_call(CallOptions options, std::function<void()> function, DiskCallback callback);
+  template <typename Function>
+  auto run_call(const CallOptions& options, Function function) {
+    return CallQueue::wait_for_call(options.stop, std::move(function),
+                                    std::bind_front(&Disk::submit_call, this, options));
+  }
+  // For CallQueue::adopt_file().
+  const std::shared_ptr<CallQueue>& get_call_queue() const { return calls_; }
+  // Runs `open` for options.path as a call. The file is closed by a call too.
+  std::shared_ptr<File> open_file(const CallOptions& options,
+                                  std::shared_ptr<File> (*open)(const std::filesystem::path&));
+
+  // Creates an anonymous file in the directory. Throws as run_call() does.
+  std::shared_ptr<File> create_scratch_file(const std::stop_token& stop = {},
+                                            StallPolicy stall_policy = StallPolicy::kWait);
 
   // Announces reads that will be submitted later (unread input, unread runs), so that writes avoid a busy disk.
   DeclaredBytes declare_reads(std::uint64_t bytes);
@@ -74,7 +91,7 @@ class Disk {
   pb::DiskRates get_rates() const;
   // See Device::is_reported_rotational().
   bool is_reported_rotational() const { return device_->is_reported_rotational(file_system_id_); }
-  // Running estimate of the transfer rate without seeks. It falls while a request is overdue. Always positive.
+  // Running estimate of the transfer rate without seeks. It falls while a request or call is overdue. Always positive.
   double get_bytes_per_second() const;
   // See RateEstimator::get_recent_rates().
   std::array<double, 2> get_recent_rates() const;
@@ -85,7 +102,10 @@ class Disk {
   std::uint64_t get_available_bytes() const;
   // All fields except disk_id, which comes from io/disk_marker.h.
   pb::DiskStatus get_status() const;
+  // See DirectoryMonitor::query_state().
+  FileStatus query_marker_status() const { return monitor_.query_state().marker; }
   const std::filesystem::path& get_directory() const { return directory_; }
+  std::uint64_t get_file_system_id() const { return file_system_id_; }
 
   bool is_usable() const;
   // Throws IoError if requests for `file` fail now, because its disk has failed or its file system hangs.
@@ -96,10 +116,12 @@ class Disk {
   void handle_device_error(IoDirection direction, const std::string& message);
   // Returns whether the disk has failed by a missed deadline, and has answered since.
   bool has_resumed() const;
+  // Returns whether a call may still change the directory.
+  bool has_running_call() const;
   // Makes a failed disk usable, on the file system that its directory has now. Returns false while an earlier request
   // is still running. Throws IoError if the directory cannot be opened.
   bool try_recover();
-  // Marks the disk failed if a running request has missed the deadline. DiskSet calls this
+  // Marks the disk failed if a running request or call has missed the deadline. DiskSet calls this
   // kChecksPerIoTimeout times per deadline.
   void enforce_deadline();
 
@@ -112,6 +134,8 @@ class Disk {
   void check_not_stalled() const;
 
  private:
+  std::array<CallQueue*, 2> list_call_queues() const { return {calls_.get(), &monitor_.get_calls()}; }
+  DiskBacklog get_backlog() const;
   DiskDispatcher& choose_dispatcher(const File& file);
   std::vector<std::shared_ptr<DiskDispatcher>> list_external_dispatchers() const;
 
@@ -121,6 +145,8 @@ class Disk {
   std::atomic<std::uint64_t> file_system_id_ = 0;
   const std::shared_ptr<DeclaredBytes::Counter> declared_read_bytes_ = std::make_shared<DeclaredBytes::Counter>(0);
   const std::shared_ptr<DiskDispatcher> dispatcher_;
+  const std::shared_ptr<CallQueue> calls_;
+  const DirectoryMonitor monitor_{directory_, device_};
   mutable Mutex mutex_;
   // By file system ID. Entries are never removed.
   std::map<std::uint64_t, std::shared_ptr<DiskDispatcher>> external_dispatchers_ GUARDED_BY(mutex_);

@@ -17,7 +17,6 @@ namespace {
 constexpr Seconds kThreadIdleTimeout{2};
 // A request is overdue if it takes this much longer than its transfer should.
 constexpr double kOverdueSeconds = 0.05;
-constexpr double kMaxLatencySeconds = 1;
 // A disk with slower seeks has a head. Concurrent requests would make the kernel interleave streams on it.
 constexpr double kRotationalSeekSeconds = 0.002;
 constexpr std::size_t kRotationalQueueDepth = 2;
@@ -185,9 +184,13 @@ void DiskDispatcher::record_completion(const RunningOperation& running, const Di
 void DiskDispatcher::fail_operations(MutexLock& lock, const std::exception_ptr& error, bool includes_running) {
   std::list<DiskOperation> operations = take_queued_operations([](const DiskOperation&) { return true; });
   if (includes_running) {
-    // The running operations keep their memory until the kernel returns.
+    // The kernel may never return, and one buffer would keep its whole pool out of the arena.
     for (RunningOperation& running : running_) {
-      operations.push_front({.callback = std::exchange(running.operation.callback, nullptr)});
+      DiskRequest& request = running.operation.request;
+      if (request.memory_owner) running.quarantine = std::make_unique<MemoryQuarantine>(request.spans);
+      DiskOperation& failed = operations.emplace_front();
+      failed.callback = std::exchange(running.operation.callback, nullptr);
+      failed.request.memory_owner = std::move(request.memory_owner);
     }
   }
   stop_source_.request_stop();
@@ -247,7 +250,18 @@ void DiskDispatcher::enforce_deadline() {
   const std::string reason = fmt::format("request for {} with offset={} and size={} exceeded io_timeout={} s",
                                          operation.request.file->get_path().string(), operation.request.offset,
                                          operation.size, io_timeout_.count());
-  is_hung_ = role_ == FileSystemRole::kExternal || ++timeout_count_ < kMaxTimeoutCount;
+  mark_timed_out(lock, reason);
+}
+
+void DiskDispatcher::mark_timed_out(const std::string& reason) {
+  MutexLock lock(mutex_);
+  if (failure_.empty()) mark_timed_out(lock, reason);
+}
+
+void DiskDispatcher::mark_timed_out(MutexLock& lock, const std::string& reason) {
+  const bool may_resume = role_ == FileSystemRole::kExternal || ++timeout_count_ < kMaxTimeoutCount;
+  is_hung_ = may_resume && !running_.empty();
+  has_resumed_ = may_resume && running_.empty();
   mark_failed(lock, reason);
 }
 

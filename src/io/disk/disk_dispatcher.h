@@ -7,6 +7,7 @@
 #include "io/disk/fair_queue.h"
 #include "io/disk/rate_estimator.h"
 #include "io/disk/stall_detector.h"
+#include "util/concurrency/memory_quarantine.h"
 #include "util/concurrency/mutex.h"
 
 namespace pipesort::io {
@@ -16,6 +17,9 @@ inline constexpr int kChecksPerIoTimeout = 8;
 
 // A disk that misses the deadline this often stays failed, because each time costs a job io_timeout.
 inline constexpr int kMaxTimeoutCount = 3;
+
+// A disk on which a request or a call has run for longer has only the rate of that request.
+inline constexpr double kMaxLatencySeconds = 1;
 
 // Whether a dispatcher serves the file system of its disk directory, or another one such as an NFS mount.
 enum class FileSystemRole : std::uint8_t { kOwn, kExternal };
@@ -44,6 +48,8 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   // Blocks. See Disk::handle_device_error().
   void handle_device_error(IoDirection direction, const std::string& message);
   void enforce_deadline();
+  // Takes a missed deadline of the disk's CallQueue.
+  void mark_timed_out(const std::string& reason);
   // Returns whether the failure was a missed deadline, and the device has answered since.
   bool has_resumed() const;
   // Clears the failure. Returns false, and changes nothing, while a request from before it is still running.
@@ -73,6 +79,8 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
     bool needs_seek;
     Clock::time_point start_time;
     int deadline_check_count = 0;
+    // Replaces the memory_owner once the disk has failed.
+    std::unique_ptr<MemoryQuarantine> quarantine = nullptr;
   };
 
   void run_thread();
@@ -85,6 +93,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   bool probe_device() const;
   void clear_failure() REQUIRES(mutex_);
   void mark_failed(MutexLock& lock, const std::string& reason) REQUIRES(mutex_);
+  void mark_timed_out(MutexLock& lock, const std::string& reason) REQUIRES(mutex_);
   void record_completion(const RunningOperation& running, const DiskResult& result) REQUIRES(mutex_);
   // Takes the callbacks of all queued operations, and of running ones if `includes_running`, and fails them.
   void fail_operations(MutexLock& lock, const std::exception_ptr& error, bool includes_running) REQUIRES(mutex_);

@@ -32,9 +32,9 @@ struct DiskRequest {
   std::uint64_t offset = 0;
   // Any number of spans. A write does not modify them.
   std::vector<MutableBytes> spans;
-  // Owns the memory of `spans`, for example a std::shared_ptr<std::vector<Buffer>>. The disk holds this reference for
-  // as long as the kernel may touch the memory, even if the caller has been cancelled or the request has timed out.
-  // Otherwise it drops the reference before it reports completion.
+  // Owns the Buffers of `spans`, for example a std::shared_ptr<std::vector<Buffer>>. The disk holds this reference even
+  // if the caller has been cancelled, and drops it before it reports completion. If the disk fails while the kernel may
+  // touch the memory, that enters a MemoryQuarantine. After an error, release the buffers instead of reusing them.
   std::shared_ptr<const void> memory_owner;
   // Goes before the others of its class; see RequestQueue. Meant for small reads that a whole job waits for.
   bool is_urgent = false;

@@ -2,6 +2,7 @@
 
 #include "io/disk/disk_dispatcher.h"
 #include "util/concurrency/wait.h"
+#include "util/logging.h"
 #include "util/numeric.h"
 #include "util/slowness.h"
 
@@ -12,24 +13,46 @@ namespace {
 constexpr std::uint64_t kHeadroomBytes = 4 * kMiB;
 constexpr Seconds kMaxCheckInterval{0.25};
 constexpr double kMinPauseSeconds = 2;
+constexpr std::size_t kRootCallThreadCount = 8;
 
 }  // namespace
 
 DiskSet::DiskSet(const std::vector<DiskOptions>& disks, DiskPolicy policy) : policy_(policy) {
   if (disks.empty()) throw InvalidInputError("at least one disk directory is required");
-  const Seconds io_timeout = disks.front().io_timeout;
+  io_timeout_ = disks.front().io_timeout;
   for (const DiskOptions& options : disks) {
-    if (options.io_timeout != io_timeout || io_timeout <= Seconds(0)) {
+    if (options.io_timeout != io_timeout_ || io_timeout_ <= Seconds(0)) {
       throw InvalidInputError("disk {}: io_timeout={} s must be positive and the same for all disks",
                               options.directory.string(), options.io_timeout.count());
     }
     disks_.push_back(std::make_unique<Disk>(options));
   }
-  watchdog_ = std::jthread([this, io_timeout](const std::stop_token& stop) { run_watchdog(io_timeout, stop); });
+  watchdog_ = std::jthread([this](const std::stop_token& stop) { run_watchdog(stop); });
 }
 
-void DiskSet::run_watchdog(Seconds io_timeout, const std::stop_token& stop) {
-  const Seconds deadline_interval = io_timeout / kChecksPerIoTimeout;
+DiskSet::~DiskSet() {
+  watchdog_ = {};
+  // Their callbacks may submit requests to the disks.
+  for (const auto& calls : list_root_calls()) calls->shut_down(io_timeout_);
+}
+
+std::shared_ptr<CallQueue> DiskSet::get_root_calls(const std::filesystem::path& root) {
+  const MutexLock lock(mutex_);
+  std::shared_ptr<CallQueue>& calls = root_calls_[root];
+  if (!calls) calls = std::make_shared<CallQueue>(kRootCallThreadCount);
+  return calls;
+}
+
+std::vector<std::shared_ptr<CallQueue>> DiskSet::list_root_calls() {
+  const MutexLock lock(mutex_);
+  std::vector<std::shared_ptr<CallQueue>> queues;
+  queues.reserve(root_calls_.size());
+  for (const auto& [root, calls] : root_calls_) queues.push_back(calls);
+  return queues;
+}
+
+void DiskSet::run_watchdog(const std::stop_token& stop) {
+  const Seconds deadline_interval = io_timeout_ / kChecksPerIoTimeout;
   const auto checks_per_deadline = static_cast<std::uint64_t>(std::ceil(deadline_interval / kMaxCheckInterval));
   std::vector<StallDetector> detectors(disks_.size());
   Stopwatch since_check;
@@ -40,6 +63,12 @@ void DiskSet::run_watchdog(Seconds io_timeout, const std::stop_token& stop) {
     if (since_pause.get_seconds() >= kStallSeconds) detect_stalls(detectors);
     if (count % checks_per_deadline != 0) continue;
     for (const std::unique_ptr<Disk>& disk : disks_) disk->enforce_deadline();
+    for (const auto& calls : list_root_calls()) {
+      const std::optional<std::string> reason = calls->check_deadline(io_timeout_);
+      if (!reason) continue;
+      spdlog::error("file_system_hung reason={}", quote_log_value(*reason));
+      calls->fail_all_calls(std::make_exception_ptr(IoError("{}", *reason)));
+    }
   }
 }
 

@@ -79,7 +79,10 @@ std::uint64_t ScratchSpace::get_block_id(const ScratchExtent& extent, std::size_
 
 void ScratchSpace::punch_holes(const std::stop_token& stop) {
   while (const std::optional<Hole> hole = holes_.pop(stop)) {
-    hole->file->punch_hole(hole->extent.first_page_index * page_size_, hole->extent.page_count * page_size_);
+    disks_.get_disk(hole->extent.disk_index)
+        .run_call({.path = hole->file->get_path(), .stop = stop, .frees_blocks = true},
+                  std::bind_front(&io::File::punch_hole, hole->file, hole->extent.first_page_index * page_size_,
+                                  hole->extent.page_count * page_size_));
   }
 }
 

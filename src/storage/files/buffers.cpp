@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <new>
 
+#include "util/concurrency/memory_quarantine.h"
 #include "util/numeric.h"
 
 namespace pipesort::storage {
@@ -31,7 +32,10 @@ Buffer allocate_heap_buffer(std::size_t size) {
   const std::size_t capacity = round_up(size, kIoAlignment);
   auto* address = static_cast<std::byte*>(operator new(capacity, kAlignment));
   std::fill_n(address, capacity, std::byte{0});
-  return make_buffer({address, capacity}, size, [address] { operator delete(address, kAlignment); });
+  const MutableBytes memory(address, capacity);
+  return make_buffer(memory, size, [memory] {
+    MemoryQuarantine::free_when_unused(memory, [memory] { operator delete(memory.data(), kAlignment); });
+  });
 }
 
 Buffer slice_buffer(std::shared_ptr<const Buffer> parent, MutableBytes bytes) {

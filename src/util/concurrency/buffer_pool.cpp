@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "util/concurrency/memory_quarantine.h"
 #include "util/concurrency/wait.h"
 #include "util/numeric.h"
 
@@ -65,6 +66,9 @@ Buffer BufferPool::take_free_buffer() {
 void BufferPool::release(MutableBytes memory) noexcept {
   {
     const MutexLock lock(mutex_);
+    if (MemoryQuarantine::is_quarantined(memory)) {
+      memory = slabs_.emplace_back(replace_quarantined_memory(memory)).get_bytes();
+    }
     free_addresses_.push_back(memory.data());
     released_.notify_all();
   }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "util/concurrency/memory_quarantine.h"
 #include "util/concurrency/wait.h"
 #include "util/numeric.h"
 
@@ -19,6 +20,18 @@ MutableBytes map_memory(std::size_t size) {
   // Records are payment data, and do not belong in core dumps.
   madvise(address, size, MADV_DONTDUMP);
   return {static_cast<std::byte*>(address), size};
+}
+
+void free_whole_pages(MutableBytes memory) {
+  const MutableBytes pages = get_whole_pages(memory, sysconf(_SC_PAGESIZE));
+  madvise(pages.data(), pages.size(), MADV_DONTNEED);
+}
+
+// The addresses of quarantined memory stay mapped, so that no later mapping gets them.
+void unmap_memory(MutableBytes memory) {
+  if (MemoryQuarantine::is_quarantined(memory)) free_whole_pages(memory);
+  const MutableBytes pages = get_whole_pages(memory, sysconf(_SC_PAGESIZE));
+  MemoryQuarantine::free_when_unused(memory, [pages] { munmap(pages.data(), pages.size()); });
 }
 
 std::size_t get_aligned_capacity(std::size_t size) { return round_up(std::max<std::size_t>(size, 1), kIoAlignment); }
@@ -45,7 +58,7 @@ Buffer discard_pages(Buffer buffer) {
 
 // Owns a mapping outside the arena, and the unused parts of the arena that pay for it.
 struct SeparateMapping final : BufferOwner {
-  void release(MutableBytes memory) noexcept override { munmap(memory.data(), memory.size()); }
+  void release(MutableBytes memory) noexcept override { unmap_memory(memory); }
 
   std::vector<Buffer> fragments;
 };
@@ -58,11 +71,18 @@ MutableBytes get_whole_pages(MutableBytes memory, std::size_t page_size) {
   return memory.subspan(offset, round_down(memory.size() - offset, page_size));
 }
 
+Buffer replace_quarantined_memory(MutableBytes memory) {
+  free_whole_pages(memory);
+  return {std::make_shared<SeparateMapping>(), map_memory(memory.size())};
+}
+
 MemoryArena::MemoryArena(std::size_t capacity) : memory_(map_memory(round_up(capacity, kIoAlignment))) {
   free_ranges_.emplace(memory_.data(), memory_.size());
 }
 
-MemoryArena::~MemoryArena() { munmap(memory_.data(), memory_.size()); }
+MemoryArena::~MemoryArena() {
+  for (const auto& [address, size] : free_ranges_) unmap_memory({address, size});
+}
 
 std::vector<Buffer> MemoryArena::allocate_multiple(std::size_t size, std::size_t count, const std::stop_token& stop) {
   const std::size_t unit = get_aligned_capacity(size);
@@ -151,6 +171,7 @@ Buffer MemoryArena::replace_fragments(std::size_t size) {
 }
 
 void MemoryArena::release(MutableBytes memory) noexcept {
+  if (MemoryQuarantine::is_quarantined(memory)) unmap_memory(std::exchange(memory, map_memory(memory.size())));
   const MutexLock lock(mutex_);
   const auto range = free_ranges_.emplace(memory.data(), memory.size()).first;
   const auto coalesce_with_next = [&](auto first) REQUIRES(mutex_) {

@@ -20,6 +20,10 @@ class InsufficientMemoryError : public RefusedError {
 // may exceed the alignment of buffers.
 MutableBytes get_whole_pages(MutableBytes memory, std::size_t page_size);
 
+// Returns the pages of `memory`, a released part of an arena that is in a MemoryQuarantine, to the kernel, and returns
+// a new mapping of the same size.
+Buffer replace_quarantined_memory(MutableBytes memory);
+
 // The memory budget of a process: one mapping that all record buffers come from. Pages are touched on first use and
 // then kept, because a first touch is expensive on virtual machines. Thread-safe.
 class MemoryArena final : public BufferOwner, public std::enable_shared_from_this<MemoryArena> {
@@ -63,7 +67,8 @@ class MemoryArena final : public BufferOwner, public std::enable_shared_from_thi
   MutableBytes memory_;
   mutable Mutex mutex_;
   std::condition_variable_any released_;
-  // Sizes of the free ranges by address. Adjacent ranges are coalesced.
+  // Sizes of the free ranges by address. Adjacent ranges are coalesced. Those that have replaced quarantined memory lie
+  // outside memory_.
   std::map<std::byte*, std::size_t> free_ranges_ GUARDED_BY(mutex_);
   std::size_t waiter_count_ GUARDED_BY(mutex_) = 0;
 };

@@ -46,7 +46,11 @@ class DiskTest : public IoTest {
     return disk.submit(make_request(IoDirection::kWrite, file, offset));
   }
 
-  void wait_until_buffers_are_free() { arena->allocate(arena->get_capacity()); }
+  // Waits until the requests have dropped their references to `hung_file`.
+  void release_hung_requests(const std::shared_ptr<File>& hung_file) {
+    gate->release.set_value();
+    while (hung_file.use_count() > 1) std::this_thread::yield();
+  }
 
   const std::shared_ptr<File> file = File::create_anonymous(directory);
   const std::shared_ptr<BlockingDevice::Gate> gate = std::make_shared<BlockingDevice::Gate>();
@@ -116,7 +120,9 @@ TEST_F(DiskTest, CancelledCallerLeavesItsBufferWithTheRunningRequest) {
 
 TEST_F(DiskTest, HungRequestFailsAllWaitersButKeepsItsBuffer) {
   auto disk = make_blocking_disk();
-  const DiskFuture running = submit_write(*disk);
+  DiskRequest request = make_request(IoDirection::kWrite, file, 0);
+  const std::byte* const hung_address = request.spans.front().data();
+  const DiskFuture running = disk->submit(std::move(request));
   gate->started.acquire();
   const DiskFuture queued = submit_write(*disk);
   for (int index = 0; index < kChecksPerIoTimeout; ++index) disk->enforce_deadline();
@@ -127,9 +133,11 @@ TEST_F(DiskTest, HungRequestFailsAllWaitersButKeepsItsBuffer) {
   EXPECT_THROW(queued.wait(), DiskFailedError);
   EXPECT_THROW(submit_write(*disk).wait(), DiskFailedError);
   disk.reset();
-  EXPECT_EQ(arena->get_free_bytes(), arena->get_capacity() - kIoAlignment);
-  gate->release.set_value();
-  wait_until_buffers_are_free();
+  ASSERT_EQ(arena->get_free_bytes(), arena->get_capacity());
+  for (const Buffer& slab : arena->allocate_multiple(kIoAlignment, arena->get_capacity() / kIoAlignment)) {
+    EXPECT_TRUE(hung_address < slab.data() || hung_address >= slab.data() + slab.size());
+  }
+  release_hung_requests(file);
 }
 
 TEST_F(DiskTest, StallFailsOnlyRedundantRequestsAndReleasesTheirBuffers) {
@@ -223,9 +231,8 @@ TEST_F(DiskTest, DiskThatCannotReadItsMarkerHasFailed) {
 
 TEST_F(DiskTest, HungRequestOnAnotherFileSystemFailsOnlyThatFileSystemUntilItReturns) {
   const auto disk = make_blocking_disk();
-  const auto submit_external_read = [&] {
-    return disk->submit(make_request(IoDirection::kRead, File::open_for_reading("/proc/self/comm"), 0));
-  };
+  const auto external_file = File::open_for_reading("/proc/self/comm");
+  const auto submit_external_read = [&] { return disk->submit(make_request(IoDirection::kRead, external_file, 0)); };
   const DiskFuture hung = submit_external_read();
   gate->started.acquire();
   for (int index = 0; index <= kChecksPerIoTimeout; ++index) disk->enforce_deadline();
@@ -235,9 +242,8 @@ TEST_F(DiskTest, HungRequestOnAnotherFileSystemFailsOnlyThatFileSystemUntilItRet
   const DiskFuture write = submit_write(*disk);
   ASSERT_TRUE(disk->is_usable());
   gate->started.acquire();
-  gate->release.set_value();
+  release_hung_requests(external_file);
   EXPECT_NO_THROW(write.wait());
-  wait_until_buffers_are_free();
   EXPECT_NO_THROW(submit_external_read().wait());
 }
 

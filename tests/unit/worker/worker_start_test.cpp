@@ -80,6 +80,31 @@ TEST_F(WorkerStartTest, DiskWithoutAMarkerFailsUntilTheOperatorInitializesIt) {
   EXPECT_FALSE(fs::exists(root / "b/initialize"));
 }
 
+// Ends the start as a crash would, when the marker of the directory "b" is about to appear.
+struct CrashingFileSystem : io::FileSystem {
+  int rename(const Path& old_path, const Path& new_path) override {
+    if (new_path.string().ends_with(io::get_disk_marker_path("/b").string())) throw std::logic_error("crash");
+    return FileSystem::rename(old_path, new_path);
+  }
+
+  const io::ScopedFileSystem scope{*this};
+};
+
+TEST_F(WorkerStartTest, InitializationContinuesAfterACrashBetweenTwoMarkers) {
+  // The second crash hits a worker that has a marker already.
+  for (int crash_count = 0; crash_count < 2; ++crash_count) {
+    const CrashingFileSystem file_system;
+    io::DiskSet disks(load_config().disks);
+    EXPECT_THROW(DiskIdentities{disks}, std::logic_error);
+  }
+  io::DiskSet disks(load_config().disks);
+  const DiskIdentities identities(disks);
+  for (const std::size_t index : {0, 1}) {
+    EXPECT_EQ(identities.get_disk_status(index).failure(), "");
+    EXPECT_FALSE(fs::exists(disks.get_disk(index).get_directory() / "initialize"));
+  }
+}
+
 TEST_F(WorkerStartTest, SecondWorkerOnADiskIsRefused) {
   io::DiskSet disks(load_config().disks);
   const DiskIdentities identities(disks);
