@@ -39,11 +39,6 @@ def edit_markers(cluster, name, edit_marker):
         (directory / "_SUCCESS").write_text(json.dumps(marker))
 
 
-def read_replaced_export(directories):
-    wait_until(lambda: not any(list(path.glob(".replaced-*")) for path in directories), "the backups are gone")
-    return read_export(directories)
-
-
 @pytest.mark.core
 def test_export_is_replaced_and_removed(cluster):
     export_old_records(cluster)
@@ -51,7 +46,7 @@ def test_export_is_replaced_and_removed(cluster):
     assert "--replace" in cluster.run("export", "new", "night", expected_exit_code=EXIT_REFUSED).stderr
     for name in ("night", "day"):
         cluster.run("export", "new", name, "--replace")
-        assert_same_records(read_replaced_export(list_export_directories(cluster, name)), NEW_RECORDS)
+        assert_same_records(read_export(list_export_directories(cluster, name)), NEW_RECORDS)
 
     assert b"would remove  night\n" in cluster.run("unexport", "night", "--dry-run").stdout
     assert_same_records(read_export(list_export_directories(cluster)), NEW_RECORDS)
@@ -158,7 +153,7 @@ def test_worker_that_was_down_removes_the_old_export(faulty_cluster, command):
     cluster.restart("coordinator", 0)
     wait_until(lambda: not list_export_directories(cluster, node_pattern="2"), "the worker has removed its files")
     if command[0] == "export":
-        assert_same_records(read_replaced_export(list_export_directories(cluster)), OLD_RECORDS)
+        assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
     else:
         assert list_export_directories(cluster) == []
 
@@ -189,7 +184,7 @@ def test_shared_directory_and_imported_files(faulty_cluster):
     export_old_records(cluster, directory)
     cluster.put_bytes("new", NEW_RECORDS)
     cluster.run("export", "new", directory, "--replace")
-    assert_same_records(read_replaced_export([directory]), NEW_RECORDS)
+    assert_same_records(read_export([directory]), NEW_RECORDS)
     cluster.run("unexport", directory)
     wait_until(lambda: not directory.exists(), "the directory is gone")
 

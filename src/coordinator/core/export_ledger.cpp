@@ -1,13 +1,30 @@
 #include "coordinator/core/export_ledger.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 namespace pipesort::coordinator {
 namespace {
 
-constexpr std::size_t kMaxCleanupCount = 100;
+constexpr std::size_t kMaxCleanupCount = 10'000;
 constexpr double kMinRetrySeconds = 1;
 constexpr double kMaxRetrySeconds = 600;
+
+void add_distinct_ids(google::protobuf::RepeatedField<std::uint64_t>& ids,
+                      const google::protobuf::RepeatedField<std::uint64_t>& added_ids) {
+  std::set<std::uint64_t> distinct_ids(ids.begin(), ids.end());
+  distinct_ids.insert(added_ids.begin(), added_ids.end());
+  ids.Assign(distinct_ids.begin(), distinct_ids.end());
+}
+
+// Up to release 0.4.1, a revocation named the job instead of its attempt.
+void migrate_cleanup_task(pb::ExportTask& task) {
+  if (!task.unsuccessful_job_ids().empty() && task.step() == pb::ExportTask::revoke) {
+    task.add_unsuccessful_attempts(task.marker().attempt() - 1);
+  }
+  task.clear_unsuccessful_job_ids();
+}
 
 }  // namespace
 
@@ -21,17 +38,28 @@ ExportLedger::ExportLedger(TermState& term, const Membership& membership, TaskDi
   for (const pb::ExportCleanup& record : ledger.cleanups()) {
     Cleanup& cleanup = cleanups_[record.task().marker().attempt()] = {record, {}};
     cleanup.record.clear_workers();
+    migrate_cleanup_task(*cleanup.record.mutable_task());
     for (const std::string& worker : record.workers()) cleanup.workers[worker];
   }
 }
 
-std::vector<std::string> ExportLedger::list_unsuccessful_job_ids() const {
-  std::vector<std::string> job_ids;
-  for (const auto& [attempt, cleanup] : cleanups_) {
-    const pb::ExportTask& task = cleanup.record.task();
-    if (task.step() == pb::ExportTask::revoke) job_ids.push_back(task.marker().job_id());
+std::set<std::uint64_t> ExportLedger::list_unsuccessful_attempts() const {
+  std::set<std::uint64_t> attempts;
+  for (const auto& entry : cleanups_) {
+    const pb::ExportTask& task = entry.second.record.task();
+    attempts.insert(task.unsuccessful_attempts().begin(), task.unsuccessful_attempts().end());
   }
-  return job_ids;
+  return attempts;
+}
+
+std::set<std::uint64_t> ExportLedger::list_changing_export_ids() const {
+  std::set<std::uint64_t> export_ids = list_unsuccessful_attempts();
+  for (const auto& entry : cleanups_) {
+    const pb::ExportTask& task = entry.second.record.task();
+    if (task.step() == pb::ExportTask::revoke && !task.has_begun_publication()) continue;
+    export_ids.insert(task.inspected_export_ids().begin(), task.inspected_export_ids().end());
+  }
+  return export_ids;
 }
 
 std::map<std::uint64_t, ExportLedger::Cleanup>::iterator ExportLedger::find_running_job(const std::string& job_id) {
@@ -51,12 +79,19 @@ std::optional<std::uint64_t> ExportLedger::find_settled_attempt() const {
   return is_settled ? std::optional(last_attempt_) : std::nullopt;
 }
 
-std::uint64_t ExportLedger::begin_attempt(const pb::ExportTask& task) {
-  const std::string& job_id = task.marker().job_id();
-  if (const auto earlier = find_running_job(job_id); earlier != cleanups_.end()) cleanups_.erase(earlier);
-  if (cleanups_.size() >= kMaxCleanupCount) {
-    const auto oldest = cleanups_.extract(cleanups_.begin());
-    for (const auto& [worker, progress] : oldest.mapped().workers) tasks_.release_task(progress.task_id.value_or(0));
+std::uint64_t ExportLedger::begin_attempt(pb::ExportTask task) {
+  if (const auto earlier = find_running_job(task.marker().job_id()); earlier != cleanups_.end()) {
+    const pb::ExportTask& earlier_task = earlier->second.record.task();
+    add_distinct_ids(*task.mutable_inspected_export_ids(), earlier_task.inspected_export_ids());
+    task.set_has_begun_publication(earlier_task.has_begun_publication());
+    cleanups_.erase(earlier);
+  } else if (cleanups_.size() >= kMaxCleanupCount) {
+    std::vector<std::string> workers;
+    for (const auto& entry : cleanups_.begin()->second.workers) workers.push_back(entry.first);
+    throw RefusedError(
+        "max_cleanup_count={} cleanups of exports are pending, the oldest on workers [{}]: start them and repair their "
+        "export roots, or run `nodes remove`",
+        kMaxCleanupCount, fmt::join(workers, ", "));
   }
   const std::uint64_t attempt = get_next_attempt();
   // That number is for the revocation of this attempt.
@@ -65,7 +100,6 @@ std::uint64_t ExportLedger::begin_attempt(const pb::ExportTask& task) {
   Cleanup& cleanup = cleanups_[attempt];
   pb::ExportTask& revocation = *cleanup.record.mutable_task() = task;
   revocation.set_step(task.mode() == pb::ExportTask::unexport ? pb::ExportTask::remove : pb::ExportTask::revoke);
-  revocation.add_unsuccessful_job_ids(job_id);
   revocation.mutable_marker()->set_attempt(attempt + 1);
   for (const auto& entry : membership_.get_workers()) cleanup.workers[entry.first];
   stage_record();
@@ -73,10 +107,19 @@ std::uint64_t ExportLedger::begin_attempt(const pb::ExportTask& task) {
   return attempt;
 }
 
+void ExportLedger::begin_publication(const std::string& job_id) {
+  pb::ExportTask& revocation = *find_running_job(job_id)->second.record.mutable_task();
+  revocation.set_has_begun_publication(true);
+  revocation.add_unsuccessful_attempts(revocation.marker().attempt() - 1);
+  stage_record();
+  term_.catalog.commit();
+}
+
 void ExportLedger::stage_success(const std::string& job_id, const std::set<std::string>& completed_workers) {
   Cleanup& cleanup = find_running_job(job_id)->second;
   pb::ExportTask& task = *cleanup.record.mutable_task();
-  if (task.mode() == pb::ExportTask::replace) {
+  if (task.has_begun_publication()) task.mutable_unsuccessful_attempts()->RemoveLast();
+  if (task.mode() == pb::ExportTask::replace || !task.base_job_id().empty()) {
     // It takes the number of the revocation.
     Cleanup& discard = cleanups_[task.marker().attempt()] = {cleanup.record, {}};
     discard.record.mutable_task()->set_step(pb::ExportTask::discard);

@@ -18,8 +18,10 @@ class ExportLedger {
   ExportLedger(TermState& term, const Membership& membership, TaskDispatcher& tasks,
                const catalog::CatalogEntries& entries);
 
-  // Returns the exports that have begun an attempt, have not succeeded, and may have written a marker.
-  std::vector<std::string> list_unsuccessful_job_ids() const;
+  // Returns the attempts that have not succeeded, and may have written _SUCCESS.
+  std::set<std::uint64_t> list_unsuccessful_attempts() const;
+  // Returns the exports whose files a pending cleanup may remove or link again. They must not be imported.
+  std::set<std::uint64_t> list_changing_export_ids() const;
 
   bool has_begun(const std::string& job_id) { return find_running_job(job_id) != cleanups_.end(); }
   // Returns the number that an attempt would get now. It is about the Unix time in milliseconds.
@@ -28,8 +30,12 @@ class ExportLedger {
   std::optional<std::uint64_t> find_settled_attempt() const;
 
   // Commits an attempt of the job in `task.marker`, and returns a number above those of all earlier attempts.
-  std::uint64_t begin_attempt(const pb::ExportTask& task);
-  // The job must succeed in the same commit. `completed_workers` have a marker below each of their roots.
+  std::uint64_t begin_attempt(pb::ExportTask task);
+  // Commits that the job's attempt may move the old export and write _SUCCESS from now on. A catalog that lacks this
+  // commit takes that _SUCCESS for confirmed.
+  void begin_publication(const std::string& job_id);
+  // An export must succeed in the same commit, and an unexport must end in it. `completed_workers` have a marker below
+  // each of their roots.
   void stage_success(const std::string& job_id, const std::set<std::string>& completed_workers);
   // Starts the cleanup after the commit. Ignores a job without an attempt.
   void stage_job_end(const std::string& job_id);

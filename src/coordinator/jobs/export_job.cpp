@@ -28,12 +28,12 @@ class ExportJob final : public Job {
   }
 
   void start() override {
+    // A worker may have returned with other disk indexes.
+    dataset_ = context_.get_input(dataset_->header().name());
     select_participants();
     assign_writers();
     written_paths_.clear();
-    const std::vector<std::string> job_ids = ledger_.list_unsuccessful_job_ids();
-    task_.mutable_unsuccessful_job_ids()->Assign(job_ids.begin(), job_ids.end());
-    *task_.mutable_marker() = make_export_marker(context_.get_job_id());
+    reset_export_task(context_, ledger_, task_);
     run_step(pb::ExportTask::inspect, &ExportJob::prepare_directories);
   }
 
@@ -104,7 +104,7 @@ class ExportJob final : public Job {
 
   void prepare_directories(const TaskOutcomes& outcomes) {
     refuse_imported_export_files(context_, task_, outcomes);
-    task_.mutable_marker()->set_attempt(ledger_.begin_attempt(task_));
+    begin_export_attempt(ledger_, outcomes, task_);
     run_step(pb::ExportTask::prepare, &ExportJob::write_files);
   }
 
@@ -136,7 +136,7 @@ class ExportJob final : public Job {
     marker.set_record_count(tally.record_count);
     marker.set_checksum(tally.format_checksum());
     marker.set_file_count(file_count);
-    if (task_.mode() != pb::ExportTask::replace) return publish_files(outcomes);
+    ledger_.begin_publication(context_.get_job_id());
     run_step(pb::ExportTask::retire, &ExportJob::publish_files);
   }
 
@@ -151,7 +151,7 @@ class ExportJob final : public Job {
 
   JobContext& context_;
   ExportLedger& ledger_;
-  const ManifestPointer dataset_;
+  ManifestPointer dataset_;
   TaskGroup tasks_;
   RetryBudget retries_;
   std::map<std::string, int> loss_counts_;

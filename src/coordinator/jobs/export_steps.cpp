@@ -13,7 +13,7 @@ constexpr std::uint32_t kMarkerFormatVersion = 1;
 
 // The worker's roots are unknown here, so a relative directory may begin at any component of `path`.
 bool may_be_export_file(const std::filesystem::path& path, const pb::ExportTask& task) {
-  if (!storage::is_export_file_name(path.filename())) return false;
+  if (!storage::is_export_file_name(path.filename().native())) return false;
   const std::string directory = (std::filesystem::path("/") / task.directory() / "").lexically_normal();
   const std::string parent = path.parent_path() / "";
   return task.has_max_unix_ms() ? parent.find(directory) != std::string::npos : parent.ends_with(directory);
@@ -32,11 +32,23 @@ const pb::Replica* find_uninspected_replica(const pb::Manifest& manifest, const 
 
 }  // namespace
 
-pb::ExportMarker make_export_marker(const std::string& job_id) {
-  pb::ExportMarker marker;
+void reset_export_task(const JobContext& context, const ExportLedger& ledger, pb::ExportTask& task) {
+  pb::ExportMarker& marker = *task.mutable_marker() = {};
   marker.set_format_version(kMarkerFormatVersion);
-  marker.set_job_id(job_id);
-  return marker;
+  marker.set_job_id(context.get_job_id());
+  marker.set_requested_job_id(task.base_job_id().empty() ? context.get_job_id() : task.base_job_id());
+  const std::set<std::uint64_t> attempts = ledger.list_unsuccessful_attempts();
+  task.mutable_unsuccessful_attempts()->Assign(attempts.begin(), attempts.end());
+}
+
+void begin_export_attempt(ExportLedger& ledger, const TaskOutcomes& outcomes, pb::ExportTask& task) {
+  std::set<std::uint64_t> export_ids;
+  for (const auto& [worker, outcome] : outcomes) {
+    const auto& worker_export_ids = outcome.report.dataset_result().export_ids();
+    export_ids.insert(worker_export_ids.begin(), worker_export_ids.end());
+  }
+  task.mutable_inspected_export_ids()->Assign(export_ids.begin(), export_ids.end());
+  task.mutable_marker()->set_attempt(ledger.begin_attempt(task));
 }
 
 void refuse_imported_export_files(JobContext& context, const pb::ExportTask& task, const TaskOutcomes& outcomes) {
@@ -46,8 +58,8 @@ void refuse_imported_export_files(JobContext& context, const pb::ExportTask& tas
     files.insert(files.end(), export_files.begin(), export_files.end());
   }
   const std::set<std::string> inspected_workers = list_completed_workers(outcomes);
-  const bool defers_removal =
-      task.mode() != pb::ExportTask::create && inspected_workers.size() < context.get_workers().size();
+  const bool may_replace = task.mode() != pb::ExportTask::create || !task.base_job_id().empty();
+  const bool defers_removal = may_replace && inspected_workers.size() < context.get_workers().size();
   if (files.empty() && !defers_removal) return;
   const ImportedFileSet removed_files(files);
   for (const ManifestPointer& dataset : context.pin_all_datasets()) {

@@ -3,13 +3,17 @@
 #include <set>
 #include <string>
 
+#include "coordinator/core/export_ledger.h"
 #include "coordinator/tasks/task_group.h"
 
 // What the jobs export and unexport share.
 namespace pipesort::coordinator {
 
-// Returns the marker of a job whose attempt has not begun.
-pb::ExportMarker make_export_marker(const std::string& job_id);
+// Prepares `task` for the step inspect of a new attempt.
+void reset_export_task(const JobContext& context, const ExportLedger& ledger, pb::ExportTask& task);
+
+// Commits the attempt, and completes `task`. `outcomes` are those of the step inspect.
+void begin_export_attempt(ExportLedger& ledger, const TaskOutcomes& outcomes, pb::ExportTask& task);
 
 // Throws RefusedError if `task` would remove an imported file. `outcomes` are those of the step inspect. A worker that
 // has not answered runs the removal later, so its files are judged by their paths.

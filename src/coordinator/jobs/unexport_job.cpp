@@ -11,6 +11,8 @@ namespace pipesort::coordinator {
 namespace {
 
 constexpr int kMaxListedDirectoryCount = 1000;
+// Workers that share a directory can make each other's removal fail.
+constexpr int kMaxRemovalCount = 8;
 // 100 years.
 constexpr double kMaxAgeSeconds = 3.2e9;
 
@@ -29,7 +31,7 @@ class UnexportJob final : public Job {
   void start() override {
     task_.set_mode(pb::ExportTask::unexport);
     task_.set_directory(request_.directory());
-    *task_.mutable_marker() = make_export_marker(context_.get_job_id());
+    reset_export_task(context_, ledger_, task_);
     if (request_.has_older_than_seconds()) {
       task_.set_max_unix_ms(static_cast<std::int64_t>(ledger_.get_next_attempt()) -
                             static_cast<std::int64_t>(request_.older_than_seconds() * 1e3));
@@ -50,8 +52,9 @@ class UnexportJob final : public Job {
     context_.set_phase(pb::ExportTask::Step_Name(step));
     task_.set_step(step);
     TaskSpecs specs;
-    for (const std::string& worker : list_live_workers(context_.get_workers()))
-      *specs[worker].mutable_export_() = task_;
+    for (const std::string& worker : list_live_workers(context_.get_workers())) {
+      if (!completed_workers_.contains(worker)) *specs[worker].mutable_export_() = task_;
+    }
     tasks_.run(std::move(specs), std::move(on_done));
   }
 
@@ -64,29 +67,56 @@ class UnexportJob final : public Job {
       }
     }
     // After a failover, the earlier leader may have removed the export.
-    if (directories_.empty() && !request_.has_older_than_seconds() && !ledger_.has_begun(context_.get_job_id()) &&
-        list_pending_workers(outcomes).empty()) {
-      throw NotFoundError("no worker has an export in directory={}", request_.directory());
+    if (directories_.empty() && !request_.has_older_than_seconds() && !ledger_.has_begun(context_.get_job_id())) {
+      const std::vector<std::string> workers = list_other_workers(list_completed_workers(outcomes));
+      if (workers.empty()) throw NotFoundError("no worker has an export in directory={}", request_.directory());
+      require_usable_roots(outcomes);
+      throw RefusedError("no worker that is up has an export in directory={}, and workers [{}] are down",
+                         request_.directory(), fmt::join(workers, ", "));
     }
     refuse_imported_export_files(context_, task_, outcomes);
-    if (request_.dry_run()) return context_.succeed();
-    task_.mutable_marker()->set_attempt(ledger_.begin_attempt(task_));
+    if (request_.dry_run()) {
+      require_usable_roots(outcomes);
+      return context_.succeed();
+    }
+    begin_export_attempt(ledger_, outcomes, task_);
     run_step(pb::ExportTask::remove, std::bind_front(&UnexportJob::finish, this));
   }
 
   void finish(const TaskOutcomes& outcomes) {
-    if (const std::vector<std::string> workers = list_pending_workers(outcomes); !workers.empty()) {
+    completed_workers_.merge(list_completed_workers(outcomes));
+    if (!describe_unusable_root(outcomes).empty() && ++removal_count_ < kMaxRemovalCount) {
+      return run_step(pb::ExportTask::remove, std::bind_front(&UnexportJob::finish, this));
+    }
+    if (const std::vector<std::string> workers = list_other_workers(completed_workers_); !workers.empty()) {
       context_.add_event(
           "unexport_deferred",
           fmt::format("workers [{}] are down or have an unusable export root, and remove their files later",
                       fmt::join(workers, ", ")));
     }
-    ledger_.stage_success(context_.get_job_id(), list_completed_workers(outcomes));
+    ledger_.stage_success(context_.get_job_id(), completed_workers_);
+    require_usable_roots(outcomes);
     context_.succeed();
   }
 
-  std::vector<std::string> list_pending_workers(const TaskOutcomes& outcomes) const {
-    const std::set<std::string> completed_workers = list_completed_workers(outcomes);
+  // Returns an empty string if each worker has either used all its roots, or been lost.
+  static std::string describe_unusable_root(const TaskOutcomes& outcomes) {
+    for (const auto& [worker, outcome] : outcomes) {
+      const pb::TaskFailure& failure = outcome.report.failure();
+      if (!outcome.has_succeeded() && !failure.is_loss()) return attribute_error(worker, failure.error().message());
+      const auto& reasons = outcome.report.dataset_result().export_skip_reasons();
+      if (!reasons.empty()) return attribute_error(worker, reasons[0]);
+    }
+    return {};
+  }
+
+  static void require_usable_roots(const TaskOutcomes& outcomes) {
+    if (const std::string reason = describe_unusable_root(outcomes); !reason.empty()) {
+      throw Error(ErrorCode::kFailed, "exported files may remain in a directory that cannot be used: {}", reason);
+    }
+  }
+
+  std::vector<std::string> list_other_workers(const std::set<std::string>& completed_workers) const {
     std::vector<std::string> workers;
     for (const auto& entry : context_.get_workers()) {
       if (!completed_workers.contains(entry.first)) workers.push_back(entry.first);
@@ -100,6 +130,9 @@ class UnexportJob final : public Job {
   TaskGroup tasks_;
   pb::ExportTask task_;
   std::set<std::string> directories_;
+  // Of the step remove.
+  std::set<std::string> completed_workers_;
+  int removal_count_ = 0;
 };
 
 }  // namespace

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <fmt/format.h>
-#include <fnmatch.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 namespace pipesort::storage {
 
@@ -13,8 +14,12 @@ inline std::string make_export_file_name(std::uint32_t partition_index, std::uin
   return fmt::format("part-{:07}-{:015}.dat", partition_index, first_record);
 }
 
-inline bool is_export_file_name(const std::string& name) {
-  return ::fnmatch("part-[0-9]*-[0-9]*.dat", name.c_str(), 0) == 0;
+// Returns whether make_export_file_name() can return `name`.
+inline bool is_export_file_name(std::string_view name) {
+  static const std::string kFirstName = make_export_file_name(0, 0);
+  return std::ranges::equal(name, kFirstName, [](char actual, char expected) {
+    return expected == '0' ? actual >= '0' && actual <= '9' : actual == expected;
+  });
 }
 
 }  // namespace pipesort::storage

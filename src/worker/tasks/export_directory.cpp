@@ -7,11 +7,11 @@
 #include "io/paths.h"
 #include "io/small_file.h"
 #include "storage/files/export_file_name.h"
-#include "util/attempt_id.h"
+#include "util/concurrency/wait.h"
 #include "util/fingerprint.h"
-#include "util/hex.h"
 #include "util/json.h"
 #include "util/random_id.h"
+#include "worker/tasks/export_marker.h"
 
 namespace pipesort::worker {
 namespace {
@@ -19,21 +19,8 @@ namespace {
 namespace fs = std::filesystem;
 using storage::is_export_file_name;
 
-constexpr const char* kIncompleteMarkerName = "_INCOMPLETE";
-constexpr const char* kCompleteMarkerName = "_SUCCESS";
-constexpr std::string_view kStagingPrefix = ".attempt-";
-constexpr std::string_view kBackupPrefix = ".replaced-";
-constexpr std::size_t kAttemptDigitCount = 16;
-constexpr int kMaxSearchDepth = 32;
-
-// Returns nothing unless `name` begins with `prefix` and an attempt.
-std::optional<std::uint64_t> parse_attempt(std::string_view prefix, std::string_view name) {
-  if (!name.starts_with(prefix)) return std::nullopt;
-  return parse_hex_number(name.substr(prefix.size(), kAttemptDigitCount));
-}
-
-std::optional<std::uint64_t> parse_staging_name(std::string_view name) { return parse_attempt(kStagingPrefix, name); }
-std::optional<std::uint64_t> parse_backup_name(std::string_view name) { return parse_attempt(kBackupPrefix, name); }
+// An empty directory in the staging directory.
+constexpr const char* kRetirementTokenName = "retired";
 
 void link_file(const fs::path& source_directory, const fs::path& target_directory, const std::string& name) {
   io::File::open_for_reading(source_directory / name)->link(target_directory / name);
@@ -49,21 +36,6 @@ std::vector<std::string> list_names(const fs::path& directory) {
   return names;
 }
 
-// The marker of another program has no fields.
-std::optional<pb::ExportMarker> read_marker(const fs::path& path) {
-  try {
-    const std::optional<std::string> text = io::read_small_file_if_present(path);
-    if (!text) return std::nullopt;
-    return parse_json<pb::ExportMarker>(*text, UnknownFields::kIgnore);
-  } catch (const InvalidInputError&) {
-    return pb::ExportMarker();
-  } catch (const IoError&) {
-    // On NFS, the read of a file that another worker has removed fails with ESTALE.
-    if (io::is_present(path)) throw;
-    return std::nullopt;
-  }
-}
-
 std::optional<pb::ImportedFile> describe_file(const fs::path& path) {
   struct stat status {};
   if (io::get_file_system().stat(path, status) != 0) return std::nullopt;
@@ -75,56 +47,7 @@ std::optional<pb::ImportedFile> describe_file(const fs::path& path) {
   return file;
 }
 
-// A worker that shares the directory may be replacing either marker with the other. It writes the new one first.
-constexpr std::array kMarkerSearchOrder{kIncompleteMarkerName, kCompleteMarkerName, kIncompleteMarkerName};
-
-bool is_selected_export(const fs::path& directory, const pb::ExportTask& task) {
-  for (const std::string_view name : kMarkerSearchOrder) {
-    const std::optional<pb::ImportedFile> file = describe_file(directory / name);
-    const std::optional<pb::ExportMarker> marker = read_marker(directory / name);
-    if (!file || !marker) continue;
-    // Release 0.2.0 wrote an empty _INCOMPLETE, and no attempts.
-    if (name == kCompleteMarkerName && marker->format_version() == 0) return false;
-    const auto unix_ms =
-        marker->attempt() > 0 ? static_cast<std::int64_t>(marker->attempt()) : file->mtime_ns() / 1'000'000;
-    // An interrupted removal has left its own, recent marker.
-    return !task.has_max_unix_ms() || unix_ms <= task.max_unix_ms() || marker->job_id() == task.marker().job_id();
-  }
-  return false;
-}
-
-void add_exports(const fs::path& directory, const pb::ExportTask& task, int max_depth, PathList& directories) {
-  if (io::get_entry_type(directory) != S_IFDIR) return;
-  for (const std::string& name : max_depth > 0 ? list_names(directory) : std::vector<std::string>()) {
-    if (!parse_staging_name(name) && !parse_backup_name(name) && !is_export_file_name(name)) {
-      add_exports(directory / name, task, max_depth - 1, directories);
-    }
-  }
-  // After its subdirectories, so that it is empty when its turn comes.
-  if (is_selected_export(directory, task)) directories.push_back(directory);
-}
-
 }  // namespace
-
-PathList find_exports(const fs::path& directory, const pb::ExportTask& task) {
-  PathList directories;
-  add_exports(directory, task, task.has_max_unix_ms() ? kMaxSearchDepth : 0, directories);
-  return directories;
-}
-
-PathList resolve_export_directories(const fs::path& directory, const PathList& roots, const PathList& usable_roots) {
-  PathList directories;
-  for (const fs::path& root : usable_roots) {
-    // An absolute `directory` replaces the root.
-    const fs::path path = io::resolve_existing_prefix(root / directory);
-    if (!is_below_roots(path, roots)) {
-      throw InvalidInputError("directory={} is not below an export root of the worker, such as {}", directory.string(),
-                              root.string());
-    }
-    if (is_below_roots(path, usable_roots) && std::ranges::count(directories, path) == 0) directories.push_back(path);
-  }
-  return directories;
-}
 
 ExportDirectory::ExportDirectory(fs::path path, const pb::ExportTask& task, const std::string& worker)
     : path_(std::move(path)),
@@ -134,49 +57,78 @@ ExportDirectory::ExportDirectory(fs::path path, const pb::ExportTask& task, cons
 
 bool ExportDirectory::is_claimed() const { return io::is_accessible(staging_path_); }
 
-bool ExportDirectory::has_complete_marker() const { return io::is_accessible(path_ / kCompleteMarkerName); }
+bool ExportDirectory::is_retired() const { return io::is_accessible(staging_path_ / kRetirementTokenName); }
 
-bool ExportDirectory::keeps_completed_export() const {
-  const bool is_before_retirement = task_->step() == pb::ExportTask::prepare || task_->step() == pb::ExportTask::write;
-  return task_->mode() == pb::ExportTask::replace && is_before_retirement && has_complete_marker();
-}
-
-bool ExportDirectory::holds_export() const {
-  return std::ranges::any_of(kMarkerSearchOrder, [this](const char* name) { return io::is_present(path_ / name); });
+bool ExportDirectory::is_confirmed(const pb::ExportMarker& complete_marker) const {
+  return std::ranges::count(task_->unsuccessful_attempts(), complete_marker.attempt()) == 0;
 }
 
 bool ExportDirectory::holds_confirmed_export() const {
   const std::optional<pb::ExportMarker> marker = read_marker(path_ / kCompleteMarkerName);
-  return marker && std::ranges::count(task_->unsuccessful_job_ids(), marker->job_id()) == 0;
+  return marker && is_confirmed(*marker);
+}
+
+std::optional<pb::ExportMarker> ExportDirectory::find_confirmed_marker() const {
+  // A worker that shares the directory may be moving the export into or out of a backup. It adds the new links first.
+  for (const bool reads_backup : {false, true, false}) {
+    const std::vector<std::string> backup_names = reads_backup ? list_backup_names() : std::vector<std::string>();
+    std::optional<pb::ExportMarker> marker =
+        read_marker((backup_names.empty() ? path_ : path_ / backup_names.back()) / kCompleteMarkerName);
+    if (marker && is_confirmed(*marker)) return marker;
+  }
+  return std::nullopt;
 }
 
 bool ExportDirectory::may_replace(const pb::ExportMarker& marker) const {
-  if (std::ranges::count(task_->unsuccessful_job_ids(), marker.job_id()) > 0) return true;
-  if (task_->mode() != pb::ExportTask::create)
-    return task_->step() != pb::ExportTask::revoke && marker.format_version() > 0;
-  return parse_attempt_number(marker.job_id(), task_->base_job_id()).has_value();
+  if (task_->mode() != pb::ExportTask::create) return true;
+  if (task_->base_job_id().empty()) return false;
+  if (!marker.requested_job_id().empty()) return marker.requested_job_id() == task_->base_job_id();
+  return marker.job_id() == task_->base_job_id() || marker.job_id() == task_->succeeded_attempt_id();
+}
+
+bool ExportDirectory::may_remove() const {
+  const std::optional<CurrentMarker> current = find_current_marker(path_);
+  if (!current || current->is_foreign()) return false;
+  const std::optional<pb::ExportMarker> confirmed = find_confirmed_marker();
+  return !confirmed || std::ranges::count(task_->inspected_export_ids(), get_export_id(*confirmed)) > 0;
+}
+
+// The marker is read first, because a worker that shares the directory removes it last.
+ExportDirectory::Entries ExportDirectory::list_entries() const {
+  const std::optional<CurrentMarker> marker = find_current_marker(path_);
+  Entries entries;
+  for (std::string& name : list_names(path_)) {
+    if (name.starts_with('_') || name.starts_with('.')) continue;
+    const mode_t type = io::get_entry_type(path_ / name);
+    if (type == 0) continue;
+    const bool is_exported = type == S_IFREG && marker && marker->owns_file(name);
+    (is_exported ? entries.exported_names : entries.foreign_names).push_back(std::move(name));
+  }
+  return entries;
+}
+
+void ExportDirectory::refuse_foreign_name(const std::string& name) const {
+  throw RefusedError("export directory {} is not empty: it holds {:?}", path_.string(), name);
 }
 
 pb::DatasetTaskResult ExportDirectory::inspect() const {
-  const std::vector<std::string> names = list_names(path_);
-  const std::optional<pb::ExportMarker> marker = read_marker(path_ / kCompleteMarkerName);
-  if (marker && !may_replace(*marker)) {
-    throw RefusedError("export directory {} already holds a completed export{}", path_.string(),
-                       marker->format_version() > 0 ? "; --replace replaces it" : " of another program");
+  const Entries entries = list_entries();
+  if (const std::optional<CurrentMarker> marker = find_current_marker(path_); marker && marker->is_foreign()) {
+    throw RefusedError("export directory {} already holds {} export of another program: it has {}", path_.string(),
+                       marker->is_complete() ? "a completed" : "an unfinished", marker->name);
   }
-  if (task_->mode() == pb::ExportTask::create && !list_backup_names().empty()) {
-    throw RefusedError("export directory {} holds the backup of a completed export; --replace replaces it",
-                       path_.string());
-  }
-  const bool is_export = holds_export();
   pb::DatasetTaskResult result;
-  for (const std::string& name : names) {
-    if (name.starts_with('_') || name.starts_with('.')) continue;
-    if (is_export && is_export_file_name(name)) {
-      if (const std::optional<pb::ImportedFile> file = describe_file(path_ / name)) *result.add_export_files() = *file;
-    } else if (task_->mode() != pb::ExportTask::unexport && io::get_entry_type(path_ / name) != 0) {
-      throw RefusedError("export directory {} is not empty: it holds {:?}", path_.string(), name);
+  if (const std::optional<pb::ExportMarker> marker = find_confirmed_marker()) {
+    if (!may_replace(*marker)) {
+      throw RefusedError("export directory {} already holds a completed export; --replace replaces it", path_.string());
     }
+    result.add_export_ids(get_export_id(*marker));
+  }
+  if (task_->mode() != pb::ExportTask::unexport && !entries.foreign_names.empty()) {
+    refuse_foreign_name(entries.foreign_names.front());
+  }
+  for (const std::string& name : entries.exported_names) {
+    if (const std::optional<pb::ImportedFile> file = describe_file(path_ / name)) *result.add_export_files() = *file;
   }
   return result;
 }
@@ -228,11 +180,19 @@ bool ExportDirectory::is_permanently_superseded() const {
   return !has_later_claim() && list_backup_names().empty() && has_later_marker();
 }
 
-void ExportDirectory::claim() const {
-  claim_and_run([this] {
-    inspect();
-    if (!keeps_completed_export()) mark_incomplete();
-  });
+void ExportDirectory::claim(const std::stop_token& stop) const {
+  const bool was_present = io::is_present(path_);
+  try {
+    claim_and_run([&] {
+      // The cleanup starts after the cancellation, and may have looked for this claim before it existed.
+      throw_if_cancelled(stop);
+      inspect();
+      if (!holds_confirmed_export()) mark_incomplete();
+    });
+  } catch (const CancelledError&) {
+    if (!was_present) io::get_file_system().rmdir(path_);
+    throw;
+  }
 }
 
 // Each attempt creates its staging directory before it looks for others. So of two attempts, either the earlier one
@@ -242,6 +202,7 @@ void ExportDirectory::claim_and_run(const std::function<void()>& action) const {
   io::make_directories_durably(path_);
   io::make_directory(staging_path_);
   try {
+    if (io::get_entry_type(staging_path_) == S_IFLNK) refuse_foreign_name(staging_path_.filename());
     check_attempt();
     // Before a refusal, since a replacement that has failed leaves its staged files beside the completed export.
     for (const std::string& name : list_names(path_)) {
@@ -255,21 +216,33 @@ void ExportDirectory::claim_and_run(const std::function<void()>& action) const {
 }
 
 void ExportDirectory::mark_incomplete() const {
-  write_marker(kIncompleteMarkerName, task_->marker());
+  pb::ExportMarker marker = task_->marker();
+  for (const std::string& name : list_entries().foreign_names) {
+    if (is_export_file_name(name)) marker.mutable_foreign_files()->add_names(name);
+  }
+  write_marker(kIncompleteMarkerName, marker);
   remove_entry(kCompleteMarkerName);
   io::sync_directory(path_);
 }
 
 // Workers that share a directory may all find its marker gone, so each removes the files.
 void ExportDirectory::retire() const {
+  // A consumer would take such a file for a part of the new export.
+  for (const std::string& name : list_entries().foreign_names) {
+    if (is_export_file_name(name)) refuse_foreign_name(name);
+  }
   if (holds_confirmed_export()) create_backup();
   mark_incomplete();
   remove_files();
+  io::sync_directory(path_);
+  io::make_directory(staging_path_ / kRetirementTokenName);
 }
 
 std::vector<std::string> ExportDirectory::list_backup_names() const {
   std::vector<std::string> names = list_names(path_);
-  std::erase_if(names, [](const std::string& name) { return !parse_backup_name(name); });
+  std::erase_if(names, [this](const std::string& name) {
+    return !parse_backup_name(name) || io::get_entry_type(path_ / name) != S_IFDIR;
+  });
   return names;
 }
 
@@ -278,9 +251,9 @@ void ExportDirectory::create_backup() const {
   const fs::path staged_path = staging_path_ / backup_name;
   try {
     io::make_directory(staged_path);
-    for (const std::string& name : list_names(path_)) {
-      if (name == kCompleteMarkerName || is_export_file_name(name)) link_file(path_, staged_path, name);
-    }
+    // _SUCCESS is removed before the files, so its link proves that the list was complete.
+    for (const std::string& name : list_entries().exported_names) link_file(path_, staged_path, name);
+    link_file(path_, staged_path, kCompleteMarkerName);
     io::sync_directory(staged_path);
     publish_file(backup_name);
   } catch (const IoError&) {
@@ -308,7 +281,7 @@ void ExportDirectory::restore_latest_backup() const {
     mark_incomplete();
     remove_files();
     for (const std::string& name : list_names(backup_path)) {
-      if (is_export_file_name(name)) restore_file(name);
+      if (is_export_file_name(name) && io::get_entry_type(backup_path / name) == S_IFREG) restore_file(name);
     }
     io::sync_directory(path_);
     restore_file(kCompleteMarkerName);
@@ -322,11 +295,46 @@ void ExportDirectory::revoke() const {
   claim_and_run([this] {
     if (!list_backup_names().empty()) return restore_latest_backup();
     // The _SUCCESS of a failed job would hide earlier exports from readers, so foreign files must not keep it.
-    if (!has_complete_marker() || holds_confirmed_export()) inspect();
+    if (holds_confirmed_export() || !may_remove()) return;
     mark_incomplete();
     remove_files();
+    // The export that stays in the other directories must not look unfinished.
+    if (!task_->inspected_export_ids().empty()) remove_incomplete_marker();
   });
   release();
+}
+
+void ExportDirectory::remove() const {
+  const auto remove_export = [this] {
+    if (!may_remove()) return;
+    for (const std::string& name : list_backup_names()) remove_entry(name);
+    mark_incomplete();
+    remove_files();
+    remove_incomplete_marker();
+  };
+  while (true) {
+    try {
+      claim_and_run(remove_export);
+      return release();
+    } catch (const io::NoSpaceError&) {
+      if (!free_space()) return;
+    }
+  }
+}
+
+bool ExportDirectory::free_space() const {
+  check_attempt();
+  if (!may_remove()) return false;
+  remove_backups();
+  const std::vector<std::string> names = list_entries().exported_names;
+  check_attempt();
+  if (io::is_present(path_ / kCompleteMarkerName)) {
+    io::rename_path(path_ / kCompleteMarkerName, path_ / kIncompleteMarkerName);
+  } else {
+    io::remove_file(path_ / (names.empty() ? kIncompleteMarkerName : names.front()));
+  }
+  io::sync_directory(path_);
+  return true;
 }
 
 void ExportDirectory::remove_backups() const {
@@ -338,9 +346,7 @@ void ExportDirectory::remove_backups() const {
 }
 
 void ExportDirectory::remove_files() const {
-  for (const std::string& name : list_names(path_)) {
-    if (is_export_file_name(name)) remove_entry(name);
-  }
+  for (const std::string& name : list_entries().exported_names) remove_entry(name);
 }
 
 void ExportDirectory::publish_file(const std::string& name) const {
@@ -349,17 +355,9 @@ void ExportDirectory::publish_file(const std::string& name) const {
 
 void ExportDirectory::complete() const {
   pb::ExportMarker marker = task_->marker();
-  for (const std::string& name : list_names(path_)) {
-    if (is_export_file_name(name)) marker.add_file_names(name);
-  }
+  for (const std::string& name : list_entries().exported_names) marker.add_file_names(name);
   write_marker(kCompleteMarkerName, marker);
   remove_entry(kIncompleteMarkerName);
-  release();
-  io::sync_directory(path_);
-}
-
-void ExportDirectory::abandon() const {
-  remove_incomplete_marker();
   release();
 }
 
@@ -368,7 +366,10 @@ void ExportDirectory::remove_incomplete_marker() const {
   remove_entry(kIncompleteMarkerName);
 }
 
-void ExportDirectory::release() const { io::remove_tree(staging_path_); }
+void ExportDirectory::release() const {
+  io::remove_tree(staging_path_);
+  io::sync_directory(path_);
+}
 
 void ExportDirectory::write_marker(const std::string& name, const pb::ExportMarker& marker) const {
   io::write_file_atomically(staging_path_ / name, format_json(marker) + "\n");

@@ -6,7 +6,9 @@
 #include "io/paths.h"
 #include "storage/files/file_store.h"
 #include "util/utf8.h"
+#include "worker/tasks/export_search.h"
 #include "worker/tasks/export_writer.h"
+#include "worker/tasks/root_disks.h"
 
 namespace pipesort::worker {
 namespace {
@@ -26,7 +28,7 @@ bool is_root_usable(const io::DiskSet& disks, const fs::path& root) {
     if (disk.get_status().file_system_id() != status.st_dev) continue;
     (disk.is_usable() ? has_usable_disk : has_failed_disk) = true;
   }
-  return exists && (has_usable_disk || !has_failed_disk);
+  return exists && (has_usable_disk || !has_failed_disk) && find_failed_disk_of_root(disks, root) == nullptr;
 }
 
 // Runs one step of an export on all directories of this worker.
@@ -42,11 +44,12 @@ class ExportStep {
     for (const fs::path& root : context.export_roots) {
       if (is_root_usable(*context.disks, root)) {
         roots.push_back(root);
-      } else {
+      } else if (may_hold_directory(root)) {
         record_skip(fmt::format("{} is missing, or lies on a failed disk", root.string()));
       }
     }
     for (fs::path& path : resolve_export_directories(task_.directory(), context.export_roots, roots)) {
+      require_path_prefix(path / "", context.export_roots, task_.path_prefixes());
       if (is_unexport) {
         add_exports(path);
       } else {
@@ -63,7 +66,7 @@ class ExportStep {
         return visit_directories(
             [this](const ExportDirectory& directory) { run_.add_result(directory.list_completed_files()); });
       case pb::ExportTask::prepare:
-        return claim_directories();
+        return visit_directories([&](const ExportDirectory& directory) { directory.claim(stop); });
       case pb::ExportTask::write:
         return write_files(stop);
       case pb::ExportTask::retire:
@@ -73,9 +76,15 @@ class ExportStep {
       case pb::ExportTask::complete:
         return write_markers();
       case pb::ExportTask::revoke:
-        return clear_directories(std::mem_fn(&ExportDirectory::revoke));
+        return clear_directories([this](const ExportDirectory& directory) {
+          directory.revoke();
+          if (!task_.inspected_export_ids().empty()) remove_empty_directory(directory);
+        });
       case pb::ExportTask::remove:
-        return clear_directories([this](const ExportDirectory& directory) { remove_directory(directory); });
+        return clear_directories([this](const ExportDirectory& directory) {
+          directory.remove();
+          remove_empty_directory(directory);
+        });
       case pb::ExportTask::discard:
         return visit_directories(std::mem_fn(&ExportDirectory::remove_backups));
       case pb::ExportTask::list:
@@ -87,21 +96,25 @@ class ExportStep {
   }
 
  private:
+  // An absolute directory lies below only one root.
+  bool may_hold_directory(const fs::path& root) const {
+    const fs::path directory = task_.directory();
+    return directory.is_relative() || is_below_roots(directory, {root}) || is_below_roots(root, {directory});
+  }
+
   void add_exports(const fs::path& directory) {
-    try {
-      pb::DatasetTaskResult result;
-      for (const fs::path& path : find_exports(directory, task_)) {
-        directories_.emplace_back(path, task_, run_.get_context().name);
-        result.add_export_paths(path.lexically_relative(directory));
-        if (task_.step() != pb::ExportTask::list) continue;
-        if (const std::optional<std::uint64_t> hash = directories_.back().hash_contents()) {
-          (*result.mutable_held_exports())[*hash] = replace_invalid_utf8(*result.export_paths().rbegin());
-        }
+    const FoundExports found = find_exports(directory, task_);
+    if (!found.errors.empty()) record_skip(found.errors.front());
+    pb::DatasetTaskResult result;
+    for (const fs::path& path : found.directories) {
+      directories_.emplace_back(path, task_, run_.get_context().name);
+      result.add_export_paths(path.lexically_relative(directory));
+      if (task_.step() != pb::ExportTask::list) continue;
+      if (const std::optional<std::uint64_t> hash = directories_.back().hash_contents()) {
+        (*result.mutable_held_exports())[*hash] = replace_invalid_utf8(*result.export_paths().rbegin());
       }
-      run_.add_result(result);
-    } catch (const IoError& error) {
-      record_skip(error.what());
     }
+    run_.add_result(result);
   }
 
   void record_skip(const std::string& reason) {
@@ -136,11 +149,18 @@ class ExportStep {
     if (!directory.is_claimed()) throw IoError("export directory {} is not prepared", directory.get_path().string());
   }
 
+  // A root that was missing in the step retire still has the files of the old export.
+  static void require_retirement(const ExportDirectory& directory) {
+    if (!directory.is_retired()) throw IoError("export directory {} has missed a step", directory.get_path().string());
+  }
+
   std::vector<fs::path> list_written_paths(const ExportDirectory& directory) const {
     std::vector<fs::path> paths(task_.written_paths().begin(), task_.written_paths().end());
     std::erase_if(paths, [&](const fs::path& path) { return path.parent_path() != directory.get_path(); });
     return paths;
   }
+
+  bool has_written_files(const ExportDirectory& directory) const { return !list_written_paths(directory).empty(); }
 
   void require_written_files() const {
     for (const fs::path path : task_.written_paths()) {
@@ -151,25 +171,21 @@ class ExportStep {
     }
   }
 
-  // A marker that cannot be removed would stand for the new export too.
-  void claim_directories() {
-    visit_directories(std::mem_fn(&ExportDirectory::claim), std::mem_fn(&ExportDirectory::has_complete_marker));
-  }
-
   void write_files(const std::stop_token& stop) {
     visit_directories(require_claim);
     for (const ExportDirectory& directory : directories_) {
-      if (!directory.keeps_completed_export()) directory.remove_files();
+      if (!directory.holds_confirmed_export()) directory.remove_files();
     }
     write_export_files(run_, directories_, stop);
   }
 
   void retire_completed_exports() {
-    visit_directories(require_claim, std::mem_fn(&ExportDirectory::has_complete_marker));
-    for (const ExportDirectory& directory : directories_) directory.retire();
+    visit_directories(require_claim);
+    visit_directories(std::mem_fn(&ExportDirectory::retire), std::bind_front(&ExportStep::has_written_files, this));
   }
 
   void publish_files() {
+    visit_directories(require_retirement);
     visit_directories([&](const ExportDirectory& directory) {
       for (const fs::path& path : list_written_paths(directory)) directory.publish_file(path.filename());
       io::sync_directory(directory.get_path());
@@ -178,9 +194,9 @@ class ExportStep {
   }
 
   void write_markers() {
+    visit_directories(require_retirement);
     require_written_files();
-    visit_directories(std::mem_fn(&ExportDirectory::complete),
-                      [&](const ExportDirectory& directory) { return !list_written_paths(directory).empty(); });
+    visit_directories(std::mem_fn(&ExportDirectory::complete), std::bind_front(&ExportStep::has_written_files, this));
   }
 
   // Leaves later exports, those of other jobs, and foreign files. A directory has no marker yet if its worker was lost
@@ -199,11 +215,7 @@ class ExportStep {
   }
 
   // Keeps a directory that is not empty, or is a root.
-  void remove_directory(const ExportDirectory& directory) const {
-    if (task_.mode() != pb::ExportTask::create) directory.remove_backups();
-    directory.claim();
-    directory.remove_files();
-    directory.abandon();
+  void remove_empty_directory(const ExportDirectory& directory) const {
     if (std::ranges::count(run_.get_context().export_roots, directory.get_path()) > 0) return;
     io::get_file_system().rmdir(directory.get_path());
   }

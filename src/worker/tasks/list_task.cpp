@@ -1,10 +1,14 @@
 
+#include "io/small_file.h"
 #include "net/rpc/channel.h"
 #include "record/input_validation.h"
+#include "storage/files/export_file_name.h"
 #include "storage/files/file_store.h"
 #include "util/concurrency/parallel.h"
 #include "util/concurrency/wait.h"
 #include "worker/heap_allowance.h"
+#include "worker/tasks/export_marker.h"
+#include "worker/tasks/root_disks.h"
 #include "worker/tasks/root_paths.h"
 #include "worker/tasks/task_run.h"
 
@@ -18,9 +22,55 @@ constexpr std::size_t kListingCopyCount = 3;
 // Inspecting a file takes a seek, so all disks work at once.
 constexpr std::size_t kThreadsPerDisk = 2;
 
-pb::ListedFile describe_match(const storage::FileStore& store, const GlobMatch& match,
-                              const record::InputLayout& layout) {
-  const pb::Replica replica = store.describe_imported_file(match.path, layout.header_bytes);
+// Recognizes the files of exports. It reads a marker once for consecutive files of a directory.
+class ExportRecognizer {
+ public:
+  // Returns zero unless the _SUCCESS beside the file lists it.
+  std::uint64_t find_export_id(const std::filesystem::path& path) {
+    if (!storage::is_export_file_name(path.filename().native())) return 0;
+    if (std::exchange(directory_, path.parent_path()) != path.parent_path()) {
+      marker_ = find_current_marker(directory_);
+      // The file may have been reached through a symbolic link, or a replacement may have begun since the walk.
+      if (marker_ && !marker_->is_complete()) {
+        throw InvalidInputError("input file {:?} is unfinished: its directory has {}", path.string(), marker_->name);
+      }
+    }
+    if (!marker_ || !marker_->owns_file(path.filename())) return 0;
+    const std::uint64_t export_id = get_export_id(marker_->content);
+    (*result_.mutable_export_file_counts())[export_id] = marker_->content.file_count();
+    return export_id;
+  }
+
+  const pb::DatasetTaskResult& get_result() const { return result_; }
+
+ private:
+  std::filesystem::path directory_;
+  std::optional<CurrentMarker> marker_;
+  pb::DatasetTaskResult result_;
+};
+
+// Returns a failed disk whose mount point may be, contain or lie below `root`, or null.
+const io::Disk* find_missing_disk(const io::DiskSet& disks, const std::filesystem::path& root) {
+  for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
+    const io::Disk& disk = disks.get_disk(index);
+    if (!disk.is_usable() && storage::is_within_directory(disk.get_directory(), root)) return &disk;
+  }
+  return find_failed_disk_of_root(disks, root);
+}
+
+bool is_readable_file(const std::string& path) {
+  try {
+    io::read_file_range(path, /*offset=*/0, /*size=*/1);
+    return true;
+  } catch (const IoError&) {
+    return false;
+  }
+}
+
+pb::ListedFile describe_match(const TaskRun& run, const GlobMatch& match, const record::InputLayout& layout) {
+  const WorkerContext& context = run.get_context();
+  const pb::Replica replica = context.storage.store->describe_imported_file(match.path, layout.header_bytes);
+  require_path_prefix(replica.imported().path(), context.import_roots, run.get_spec().list().path_prefixes());
   struct stat status {};
   if (io::get_file_system().stat(match.path, status) != 0) {
     throw InvalidInputError("cannot read path {}: {}", match.path, describe_errno());
@@ -53,10 +103,22 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   pb::DatasetTaskResult result;
   std::size_t file_count = 0;
   std::size_t listing_size = 0;
-  const auto serialize_match = [&](int glob_index, const GlobMatch& match) {
+  std::function<void()> record_skip;
+  if (task.skips_unusable_roots()) {
+    record_skip = [&] {
+      const MutexLock lock(mutex);
+      result.set_has_skipped_roots(true);
+    };
+  }
+  const auto serialize_match = [&](int glob_index, const GlobMatch& match, ExportRecognizer& exports) {
+    if (record_skip && !is_readable_file(match.path)) {
+      record_skip();
+      return std::string();
+    }
     pb::DatasetTaskResult entry;
-    *entry.add_listed_files() = describe_match(*run.get_context().storage.store, match, layout);
-    entry.mutable_listed_files(0)->set_glob_index(glob_index);
+    pb::ListedFile& listed = *entry.add_listed_files() = describe_match(run, match, layout);
+    listed.set_glob_index(glob_index);
+    listed.set_export_id(exports.find_export_id(listed.file().path()));
     std::string bytes = entry.SerializeAsString();
     const MutexLock lock(mutex);
     ++file_count;
@@ -71,19 +133,30 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   };
   for (int index = 0; index < task.globs_size(); ++index) {
     const std::vector<GlobMatch> matches =
-        match_glob(task.globs(index), run.get_context().import_roots, *result.mutable_skipped(), stop, reserve_memory);
+        match_glob(task.globs(index), run.get_context().import_roots, *result.mutable_skipped(), stop, reserve_memory,
+                   task.path_prefixes(), record_skip);
     // Each thread takes consecutive matches, which lie on one disk.
     std::vector<std::string> parts(
         std::min(matches.size(), kThreadsPerDisk * run.get_context().disks->get_disk_count()));
     const auto list_part = [&](std::size_t part, const std::stop_token& thread_stop) {
+      ExportRecognizer exports;
       for (std::size_t rank = part * matches.size() / parts.size(); rank < (part + 1) * matches.size() / parts.size();
            ++rank) {
         throw_if_cancelled(thread_stop);
-        parts[part] += serialize_match(index, matches[rank]);
+        parts[part] += serialize_match(index, matches[rank], exports);
       }
+      run.add_result(exports.get_result());
     };
     run_in_parallel(parts.size(), parts.size(), list_part, stop);
     for (std::string& part : parts) *result.mutable_serialized_listing() += std::string(std::move(part));
+  }
+  for (const std::filesystem::path& root : run.get_context().import_roots) {
+    const io::Disk* disk = find_missing_disk(*run.get_context().disks, root);
+    if (disk == nullptr) continue;
+    if (record_skip) record_skip();
+    result.add_import_root_failures(
+        fmt::format("import root {:?} may lack files, because disk {:?} has failed or is not mounted", root.string(),
+                    disk->get_directory().string()));
   }
   run.add_result(result);
 }

@@ -1,8 +1,10 @@
 #include "worker/tasks/root_paths.h"
 
+#include <fmt/ranges.h>
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 #include "io/paths.h"
@@ -19,6 +21,9 @@ namespace fs = std::filesystem;
 
 // Also ends a cycle of symbolic links.
 constexpr std::size_t kMaxDirectoryDepth = 32;
+
+// The paths outside the roots that an absolute pattern may match on its way to one.
+constexpr std::size_t kMaxOutsidePathCount = 100'000;
 
 // Of a string in a growing vector.
 constexpr std::size_t kEntryOverheadBytes = 80;
@@ -39,15 +44,21 @@ bool is_match(const std::string& pattern, const std::string& name) {
   return pattern == name || ::fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
 }
 
-// Returns the components of an absolute pattern, with symbolic links resolved in those before the first wildcard.
-std::vector<std::string> resolve_literal_prefix(const std::vector<std::string>& components) {
-  const auto first_wildcard = std::ranges::find_if(components, has_wildcard);
-  fs::path prefix = "/";
-  std::for_each(components.begin(), first_wildcard, [&](const std::string& component) { prefix /= component; });
-  // A prefix that cannot be resolved gives an empty path, and so matches no root.
-  std::vector<std::string> resolved = split_path(io::get_file_system().weakly_canonical(prefix).value_or(""));
-  resolved.insert(resolved.end(), first_wildcard, components.end());
-  return resolved;
+const fs::path* find_containing_root(const fs::path& resolved_path, const PathList& roots) {
+  const auto root =
+      std::ranges::find_if(roots, std::bind_front(storage::is_within_directory, std::cref(resolved_path)));
+  return root == roots.end() ? nullptr : &*root;
+}
+
+// Resolves the symbolic links of an absolute prefix up to the root that it enters. A client can create those below it.
+std::string resolve_path_prefix(const fs::path& prefix, const PathList& roots) {
+  fs::path path;
+  for (const fs::path& component : prefix.parent_path()) {
+    const bool is_in_root = find_containing_root(path, roots) != nullptr;
+    path /= component;
+    if (!is_in_root) path = io::get_file_system().weakly_canonical(path).value_or(path);
+  }
+  return path / prefix.filename();
 }
 
 bool starts_with_root(Components pattern, Components root) {
@@ -57,19 +68,35 @@ bool starts_with_root(Components pattern, Components root) {
 class GlobWalker {
  public:
   GlobWalker(const std::string& glob, const PathList& roots, pb::SkippedPaths& skipped, std::stop_token stop,
-             const MemoryCallback& reserve_memory)
-      : glob_(glob), roots_(roots), skipped_(skipped), stop_(std::move(stop)), reserve_memory_(reserve_memory) {}
+             const MemoryCallback& reserve_memory, const PathPrefixes& prefixes,
+             const std::function<void()>& on_unusable_root)
+      : glob_(glob),
+        roots_(roots),
+        skipped_(skipped),
+        stop_(std::move(stop)),
+        reserve_memory_(reserve_memory),
+        prefixes_(prefixes),
+        on_unusable_root_(on_unusable_root) {}
 
-  void walk_root(const fs::path& root, Components pattern) {
-    // A root that has disappeared may be an unmounted disk, whose files would be left out silently.
-    if (io::get_file_type(root) != S_IFDIR) {
-      throw InvalidInputError(
-          "import root {} is not a directory; mount its disk, or remove it from import_roots to import without its "
-          "files",
-          root.string());
+  void walk_root(const fs::path& root, Components pattern) { walk_path(root, root, pattern); }
+
+  // `path` is `root`, or lies below it.
+  void walk_path(const fs::path& root, const fs::path& path, Components pattern) {
+    try {
+      // A root that has disappeared may be an unmounted disk, whose files would be left out silently.
+      if (io::get_file_type(root) != S_IFDIR) {
+        throw IoError(
+            "import root {} is not a directory; mount its disk, or remove it from import_roots to import without its "
+            "files",
+            root.string());
+      }
+      root_ = &root;
+      if (path != root) require_permission(path);
+      visit(path, pattern, 0);
+    } catch (const IoError&) {
+      if (!on_unusable_root_) throw;
+      on_unusable_root_();
     }
-    root_ = &root;
-    visit(root, pattern, 0);
   }
 
   std::vector<GlobMatch> take_matches() { return std::move(matches_); }
@@ -87,10 +114,10 @@ class GlobWalker {
     if (depth == kMaxDirectoryDepth) {
       throw InvalidInputError("directory {:?} exceeds max_depth={}", path.string(), kMaxDirectoryDepth);
     }
-    if (pattern.size() <= 1) storage::reject_unfinished_directory(path);
-    if (!pattern.empty() && !has_wildcard(pattern.front())) {
-      return visit(path / pattern.front(), pattern.subspan(1), depth + 1);
-    }
+    const bool is_literal = !pattern.empty() && !has_wildcard(pattern.front());
+    // The writer of a directory also writes its subdirectories. Those of a root have unrelated writers.
+    if (path != *root_ || !is_literal || pattern.size() == 1) storage::reject_unfinished_directory(path);
+    if (is_literal) return visit(path / pattern.front(), pattern.subspan(1), depth + 1);
     for (const std::string& name : list_names(path, pattern)) {
       if (storage::is_skipped_name(name)) {
         storage::add_skipped_path(skipped_, path / name);
@@ -108,7 +135,13 @@ class GlobWalker {
       throw InvalidInputError("path {:?} is a symbolic link whose target is missing or outside the import roots",
                               path.string());
     }
+    require_permission(io::resolve_path(path));
     return io::get_file_type(path);
+  }
+
+  void require_permission(const fs::path& resolved_path) const {
+    require_path_prefix(io::get_file_type(resolved_path) == S_IFDIR ? resolved_path / "" : resolved_path, roots_,
+                        prefixes_);
   }
 
   // Returns a list instead of an iterator, so that the walk holds one descriptor at a time.
@@ -143,9 +176,45 @@ class GlobWalker {
   pb::SkippedPaths& skipped_;
   const std::stop_token stop_;
   const MemoryCallback& reserve_memory_;
+  const PathPrefixes& prefixes_;
+  const std::function<void()>& on_unusable_root_;
   const fs::path* root_ = nullptr;
   std::vector<GlobMatch> matches_;
 };
+
+// Expands an absolute pattern as a shell does, until it enters a root, which any component may do through a symbolic
+// link. `walked_roots` are those whose own paths the pattern matches.
+void walk_linked_roots(GlobWalker& walker, Components pattern, const PathList& roots, const PathList& walked_roots) {
+  std::set<std::string> paths = {"/"};
+  for (std::size_t index = 0; index < pattern.size(); ++index) {
+    std::set<std::string> next_paths;
+    const auto add_path = [&](const fs::path& path) {
+      const fs::path resolved = io::get_file_system().weakly_canonical(path).value_or(path);
+      if (find_containing_root(resolved, roots) == nullptr && io::probe_file_type(resolved) == S_IFREG) return;
+      next_paths.insert(resolved);
+      if (next_paths.size() <= kMaxOutsidePathCount) return;
+      throw InvalidInputError("the pattern matches more than max_path_count={} paths outside the import roots",
+                              kMaxOutsidePathCount);
+    };
+    for (const fs::path directory : paths) {
+      if (!has_wildcard(pattern[index])) {
+        add_path(directory / pattern[index]);
+        continue;
+      }
+      // Like a shell, it finds nothing in what it cannot list.
+      io::get_file_system().scandir(directory, [&](const std::string& name) {
+        if (is_match(pattern[index], name)) add_path(directory / name);
+      });
+    }
+    std::erase_if(next_paths, [&](const fs::path& path) {
+      const fs::path* root = find_containing_root(path, roots);
+      const bool is_walked = std::ranges::count(walked_roots, path) > 0 && split_path(path).size() == index + 1;
+      if (root != nullptr && !is_walked) walker.walk_path(*root, path, pattern.subspan(index + 1));
+      return root != nullptr;
+    });
+    paths = std::move(next_paths);
+  }
+}
 
 void walk_roots(GlobWalker& walker, const std::string& pattern, const PathList& roots) {
   const std::vector<std::string> components = split_path(pattern);
@@ -153,27 +222,37 @@ void walk_roots(GlobWalker& walker, const std::string& pattern, const PathList& 
     for (const fs::path& root : roots) walker.walk_root(root, components);
     return;
   }
-  const std::vector<std::string> resolved_components = resolve_literal_prefix(components);
+  PathList walked_roots;
   for (const fs::path& root : roots) {
     const std::vector<std::string> root_components = split_path(root);
-    for (const Components candidate : {Components(components), Components(resolved_components)}) {
-      if (!starts_with_root(candidate, root_components)) continue;
-      walker.walk_root(root, candidate.subspan(root_components.size()));
-      break;
-    }
+    if (!starts_with_root(components, root_components)) continue;
+    walker.walk_root(root, Components(components).subspan(root_components.size()));
+    walked_roots.push_back(root);
   }
+  if (walked_roots.size() < roots.size()) walk_linked_roots(walker, components, roots, walked_roots);
 }
 
 }  // namespace
 
 bool is_below_roots(const fs::path& path, const PathList& roots) {
-  const fs::path resolved = io::resolve_existing_prefix(path);
-  return std::ranges::any_of(roots, [&](const fs::path& root) { return storage::is_within_directory(resolved, root); });
+  return find_containing_root(io::resolve_existing_prefix(path), roots) != nullptr;
+}
+
+void require_path_prefix(const fs::path& resolved_path, const PathList& roots, const PathPrefixes& prefixes) {
+  const auto is_prefix = [&](const std::string& prefix) {
+    if (prefix.starts_with('/')) return resolved_path.native().starts_with(resolve_path_prefix(prefix, roots));
+    return std::ranges::any_of(
+        roots, [&](const fs::path& root) { return resolved_path.native().starts_with((root / prefix).native()); });
+  };
+  if (prefixes.empty() || std::ranges::any_of(prefixes, is_prefix)) return;
+  throw RefusedError("a symbolic link leads to {:?}, but the client's token permits only the prefixes [{}]",
+                     resolved_path.string(), fmt::join(prefixes, ", "));
 }
 
 std::vector<GlobMatch> match_glob(const std::string& pattern, const PathList& roots, pb::SkippedPaths& skipped,
-                                  const std::stop_token& stop, const MemoryCallback& reserve_memory) {
-  GlobWalker walker(pattern, roots, skipped, stop, reserve_memory);
+                                  const std::stop_token& stop, const MemoryCallback& reserve_memory,
+                                  const PathPrefixes& prefixes, const std::function<void()>& on_unusable_root) {
+  GlobWalker walker(pattern, roots, skipped, stop, reserve_memory, prefixes, on_unusable_root);
   try {
     walk_roots(walker, pattern, roots);
   } catch (const IoError& error) {

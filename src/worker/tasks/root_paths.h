@@ -17,6 +17,9 @@ inline constexpr std::size_t kMaxMatchCount = 200'000;
 
 using PathList = std::vector<std::filesystem::path>;
 
+// The prefixes of a client's token, each absolute or relative to any root. None means no limit.
+using PathPrefixes = google::protobuf::RepeatedPtrField<std::string>;
+
 struct GlobMatch {
   // Absolute, with symbolic links not resolved. A std::filesystem::path would also store each component.
   std::string path;
@@ -30,14 +33,21 @@ using MemoryCallback = std::function<void(std::size_t size)>;
 // Returns whether `path`, with its symbolic links resolved, is one of `roots` or lies below one. It need not exist.
 bool is_below_roots(const std::filesystem::path& path, const PathList& roots);
 
+// Throws RefusedError unless `resolved_path` begins with one of `prefixes`. It must have no symbolic links, and end
+// with a slash if it is a directory.
+void require_path_prefix(const std::filesystem::path& resolved_path, const PathList& roots,
+                         const PathPrefixes& prefixes);
+
 // Returns the regular files that `pattern` matches below `roots`, in natural order of their paths. A relative pattern
 // is matched below each root; an absolute one matches nothing outside the roots. Components may use *, ? and [...], and
 // a directory stands for all files below it. Wildcards and directories skip names that start with '_' or '.', and add
 // them to `skipped`. Throws InvalidInputError for a match that cannot be read, is unfinished, is neither file nor
 // directory, leaves the roots through a symbolic link or is not UTF-8, and above kMaxMatchCount matches. Throws
-// CancelledError.
+// CancelledError, and RefusedError for a symbolic link that leaves `prefixes`. If `on_unusable_root` is set, a root
+// that is missing or cannot be read causes a call of it instead of an error.
 std::vector<GlobMatch> match_glob(
     const std::string& pattern, const PathList& roots, pb::SkippedPaths& skipped, const std::stop_token& stop,
-    const MemoryCallback& reserve_memory = [](std::size_t) {});
+    const MemoryCallback& reserve_memory = [](std::size_t) {}, const PathPrefixes& prefixes = {},
+    const std::function<void()>& on_unusable_root = {});
 
 }  // namespace pipesort::worker

@@ -4,6 +4,7 @@ import json
 from contextlib import suppress
 
 from harness.records import compute_checksum
+from harness.waiting import wait_until
 
 
 def get_shared_export_root(cluster):
@@ -62,6 +63,7 @@ def find_export_error(directories):
 
 def read_export(directories):
     """Returns the records of directories that hold one complete export and nothing else."""
+    wait_until(lambda: not any(list(path.glob(".replaced-*")) for path in directories), "the backups are gone")
     assert find_export_error(directories) is None
     data = read_latest_export(directories)
     assert data is not None

@@ -161,7 +161,7 @@ History record_sort_file() {
 
 pb::ExportTask make_export_task(std::uint64_t attempt) {
   pb::ExportTask task;
-  task.set_base_job_id("job");
+  for (std::uint64_t earlier = 1; earlier < attempt; ++earlier) task.add_unsuccessful_attempts(earlier);
   task.mutable_marker()->set_job_id("job");
   task.mutable_marker()->set_format_version(1);
   task.mutable_marker()->set_attempt(attempt);
@@ -200,7 +200,7 @@ Files make_export_files(std::size_t file_count) {
   return files;
 }
 
-// A retry replaces a completed export, and the cleanup after a failed job removes it.
+// A further attempt of a job replaces the completed first one, and the cleanup after the job removes it.
 History record_export_retry() {
   RecordingFileSystem file_system;
   const fs::path path = file_system.get_root() / "export";
@@ -212,10 +212,39 @@ History record_export_retry() {
     attempt.claim();
     attempt.complete(files);
   }
-  const ExportAttempt cleanup(path, ++attempt_number);
-  cleanup.claim();
-  cleanup.directory.abandon();
-  file_system.add_crash_point("after the cleanup");
+  ExportAttempt(path, ++attempt_number).directory.remove();
+  file_system.set_guarantee({"is empty", "export", [](const fs::path& copy_path) {
+                               require_true(io::list_names(copy_path).empty(), "an entry is back");
+                             }});
+  return file_system.get_history();
+}
+
+// Creates no directory, and passes all other calls on.
+class FullFileSystem : public RecordingFileSystem {
+ public:
+  void fill() { is_full_ = true; }
+
+  int mkdir(const Path& path, mode_t mode) override {
+    if (!is_full_ || io::is_present(path)) return RecordingFileSystem::mkdir(path, mode);
+    errno = ENOSPC;
+    return -1;
+  }
+
+ private:
+  bool is_full_ = false;
+};
+
+History record_export_removal_without_space() {
+  FullFileSystem file_system;
+  const fs::path path = file_system.get_root() / "export";
+  const Files files = make_export_files(2);
+  file_system.set_guarantee(make_export_guarantee("export", std::make_shared<std::set<Files>>(std::set<Files>{files})));
+  const ExportAttempt attempt(path, 1);
+  attempt.claim();
+  attempt.complete(files);
+  file_system.fill();
+  ExportAttempt(path, 2).directory.remove();
+  EXPECT_TRUE(io::list_names(path).empty());
   return file_system.get_history();
 }
 
@@ -224,7 +253,8 @@ pb::ExportTask make_replacement_task(std::uint64_t attempt, pb::ExportTask::Step
   task.set_mode(pb::ExportTask::replace);
   task.set_step(step);
   task.mutable_marker()->set_job_id("replacement");
-  task.add_unsuccessful_job_ids("replacement");
+  task.clear_unsuccessful_attempts();
+  task.add_unsuccessful_attempts(2);
   return task;
 }
 
@@ -249,11 +279,7 @@ History record_export_replacement() {
   file_system.set_guarantee(
       {"can be restored", "export", [=](const fs::path& copy_path) {
          is_consistent.check(copy_path);
-         try {
-           ExportAttempt(copy_path, make_replacement_task(3, pb::ExportTask::revoke)).directory.revoke();
-         } catch (const RefusedError&) {
-           // The old export is in place, and has no backup.
-         }
+         ExportAttempt(copy_path, make_replacement_task(3, pb::ExportTask::revoke)).directory.revoke();
          is_restored.check(copy_path);
        }});
   replace_export(2);
@@ -266,6 +292,20 @@ History record_export_replacement() {
                                for (const std::string& name : io::list_names(copy_path))
                                  require_true(!name.starts_with('.'), name + " exists");
                              }});
+  return file_system.get_history();
+}
+
+// A file that came back after the step retire would be listed by the new _SUCCESS.
+History record_export_retirement() {
+  RecordingFileSystem file_system;
+  const fs::path path = file_system.get_root() / "export";
+  const ExportAttempt first(path, 1);
+  first.claim();
+  first.complete(make_export_files(2));
+  const ExportAttempt second(path, make_replacement_task(2, pb::ExportTask::prepare));
+  second.directory.claim();
+  second.directory.retire();
+  file_system.set_guarantee(make_exported_files_guarantee("export", {}, /*is_complete=*/false));
   return file_system.get_history();
 }
 
@@ -328,6 +368,8 @@ std::vector<Scenario> list_local_scenarios() {
           {"DiskMarkerLeaderAndCalibration", record_worker_metadata},
           {"SortFile", record_sort_file},
           {"ExportRetry", record_export_retry},
+          {"ExportRemovalWithoutSpace", record_export_removal_without_space},
+          {"ExportRetirement", record_export_retirement},
           {"ExportReplacement", record_export_replacement},
           {"ExportAfterProcessCrash", record_export_after_crash},
           {"LocalClusterFiles", record_local_cluster_files},

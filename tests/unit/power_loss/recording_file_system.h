@@ -11,7 +11,7 @@ namespace pipesort::power_loss {
 
 // The file system of the process while it exists. It passes all calls but fsync() to the kernel, and records those
 // below a temporary root directory, with a crash point before each sync. Thread-safe.
-class RecordingFileSystem final : public io::FileSystem {
+class RecordingFileSystem : public io::FileSystem {
  public:
   using GuaranteeSource = std::function<std::vector<Guarantee>()>;
 

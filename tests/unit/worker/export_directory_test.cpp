@@ -12,6 +12,7 @@
 #include "storage/files/export_file_name.h"
 #include "temporary_directory.h"
 #include "util/json.h"
+#include "worker/tasks/export_search.h"
 
 namespace pipesort::worker {
 namespace {
@@ -29,6 +30,10 @@ class ExportDirectoryTest : public testing::Test {
                                const std::string& base_job_id = "job") {
     pb::ExportTask& task = tasks_.emplace_back();
     task.set_base_job_id(base_job_id);
+    task.mutable_marker()->set_requested_job_id(base_job_id);
+    // The earlier attempts have been given up, so that this one needs no backup.
+    for (std::uint64_t earlier = 1; earlier < attempt && job_id == "job"; ++earlier)
+      task.add_unsuccessful_attempts(earlier);
     task.mutable_marker()->set_job_id(job_id);
     task.mutable_marker()->set_attempt(attempt);
     task.mutable_marker()->set_format_version(1);
@@ -92,7 +97,12 @@ TEST_F(ExportDirectoryTest, CompletedExportIsReplacedOnlyByARetry) {
     EXPECT_THROW(make_attempt(2, "other", base_job_id).claim(), RefusedError) << base_job_id;
   }
   expect_export(1, "old");
-  run_steps(list_steps(make_attempt(2, "job.3"), "new"));
+  const ExportDirectory retry = make_attempt(2, "job.3");
+  retry.claim();
+  EXPECT_EQ(read_directory().at(file_name_), "old");
+  retry.retire();
+  run_steps(list_steps(retry, "new"));
+  retry.remove_backups();
   expect_export(2, "new");
 }
 
@@ -201,7 +211,9 @@ class ExportReplacementTest : public ExportDirectoryTest {
     pb::ExportTask& task = tasks_.emplace_back();
     task.set_mode(pb::ExportTask::replace);
     task.set_step(step);
-    task.add_unsuccessful_job_ids(job_id);
+    std::set<std::uint64_t>& attempts = attempts_by_job_id_[job_id];
+    attempts.insert(attempt);
+    task.mutable_unsuccessful_attempts()->Assign(attempts.begin(), attempts.end());
     task.mutable_marker()->set_job_id(job_id);
     task.mutable_marker()->set_attempt(attempt);
     task.mutable_marker()->set_format_version(1);
@@ -221,13 +233,13 @@ class ExportReplacementTest : public ExportDirectoryTest {
                   const std::string& job_id = "replacement") {
     try {
       make_replacement(attempt, pb::ExportTask::revoke, worker, job_id).revoke();
-    } catch (const RefusedError&) {
-      return true;
     } catch (const IoError&) {
       return false;
     }
     return true;
   }
+
+  std::map<std::string, std::set<std::uint64_t>> attempts_by_job_id_;
 };
 
 TEST_F(ExportReplacementTest, RevocationRestoresTheOldExportAfterAnyStepOfTwoAttempts) {
@@ -309,12 +321,42 @@ TEST_F(ExportReplacementTest, CleanupIsObsoleteOnlyAfterALaterJobHasSucceeded) {
 TEST_F(ExportReplacementTest, BackupIsNeitherOverwrittenNorFoundAsAnExport) {
   const std::vector<Step> steps = list_replacement_steps(2);
   run_steps(std::span(steps).first(3));
-  EXPECT_THROW(make_attempt(4).claim(), RefusedError);
+  EXPECT_THROW(make_attempt(4, "other", "other").claim(), RefusedError);
   pb::ExportTask unexport;
   unexport.set_max_unix_ms(1);
-  EXPECT_EQ(find_exports(root_, unexport), PathList{});
+  EXPECT_EQ(find_exports(root_, unexport).directories, PathList{});
   ASSERT_TRUE(try_revoke(3));
-  EXPECT_EQ(find_exports(root_, unexport), PathList{directory_});
+  EXPECT_EQ(find_exports(root_, unexport).directories, PathList{directory_});
+}
+
+TEST_F(ExportDirectoryTest, CancelledClaimLeavesNothing) {
+  std::stop_source stop;
+  stop.request_stop();
+  EXPECT_THROW(make_attempt(1).claim(stop.get_token()), CancelledError);
+  EXPECT_FALSE(fs::exists(directory_));
+  run_steps(list_steps(make_attempt(2), "records"));
+  EXPECT_THROW(make_attempt(3, "job.2").claim(stop.get_token()), CancelledError);
+  expect_export(2, "records");
+}
+
+TEST_F(ExportReplacementTest, RemovalThatIsInterruptedAtAnyRenameLeavesUnlistedFiles) {
+  const std::string foreign_name = storage::make_export_file_name(0, 0);
+  for (std::size_t rename_index = 0;; ++rename_index) {
+    SCOPED_TRACE(rename_index);
+    reset_directory();
+    io::write_file_atomically(directory_ / foreign_name, "foreign");
+    const ExportDirectory removal = make_replacement(2, pb::ExportTask::remove);
+    tasks_.back().add_inspected_export_ids(1);
+    const RenameHook hook(rename_index, [] { throw IoError("interrupted"); });
+    run_stale_steps(std::vector<Step>(2, [&] { removal.remove(); }));
+    EXPECT_THAT(read_directory(), ElementsAre(Pair(foreign_name, "foreign")));
+    if (!hook.has_run()) break;
+  }
+}
+
+TEST_F(ExportReplacementTest, RemovalLeavesAConfirmedExportThatItsJobHasNotInspected) {
+  make_replacement(2, pb::ExportTask::remove).remove();
+  expect_export(1, "old");
 }
 
 TEST_F(ExportDirectoryTest, CompletedAttemptCannotBeClaimedAgain) {

@@ -1,0 +1,71 @@
+#include "worker/tasks/export_marker.h"
+
+#include <algorithm>
+
+#include "io/paths.h"
+#include "io/small_file.h"
+#include "storage/files/export_file_name.h"
+#include "util/fingerprint.h"
+#include "util/hex.h"
+#include "util/json.h"
+
+namespace pipesort::worker {
+namespace {
+
+constexpr std::size_t kAttemptDigitCount = 16;
+
+// Returns nothing unless `name` begins with `prefix` and an attempt.
+std::optional<std::uint64_t> parse_attempt(std::string_view prefix, std::string_view name) {
+  if (!name.starts_with(prefix)) return std::nullopt;
+  return parse_hex_number(name.substr(prefix.size(), kAttemptDigitCount));
+}
+
+}  // namespace
+
+std::optional<std::uint64_t> parse_staging_name(std::string_view name) { return parse_attempt(kStagingPrefix, name); }
+std::optional<std::uint64_t> parse_backup_name(std::string_view name) { return parse_attempt(kBackupPrefix, name); }
+
+std::optional<pb::ExportMarker> read_marker(const std::filesystem::path& path) {
+  if (const mode_t type = io::get_entry_type(path); type != 0 && type != S_IFREG) return pb::ExportMarker();
+  try {
+    const std::optional<std::string> text = io::read_small_file_if_present(path);
+    if (!text) return std::nullopt;
+    auto marker = parse_json<pb::ExportMarker>(*text, UnknownFields::kIgnore);
+    if (marker.format_version() == 0) return pb::ExportMarker();
+    for (auto* names : {marker.mutable_file_names(), marker.mutable_foreign_files()->mutable_names()}) {
+      std::sort(names->begin(), names->end());
+    }
+    return marker;
+  } catch (const InvalidInputError&) {
+    return pb::ExportMarker();
+  } catch (const IoError&) {
+    // On NFS, the read of a file that another worker has removed fails with ESTALE.
+    if (io::is_present(path)) throw;
+    return std::nullopt;
+  }
+}
+
+// The markers of release 0.2.0 have no attempt.
+std::uint64_t get_export_id(const pb::ExportMarker& marker) {
+  return marker.attempt() > 0 ? marker.attempt() : compute_fingerprint(marker.job_id() + marker.checksum()) | 1;
+}
+
+bool CurrentMarker::owns_file(const std::string& file_name) const {
+  if (is_foreign() || !storage::is_export_file_name(file_name)) return false;
+  if (is_complete() || !content.file_names().empty()) {
+    return std::ranges::binary_search(content.file_names(), file_name);
+  }
+  return !std::ranges::binary_search(content.foreign_files().names(), file_name);
+}
+
+std::optional<CurrentMarker> find_current_marker(const std::filesystem::path& directory) {
+  // A worker that shares the directory may be replacing either marker with the other. It writes the new one first.
+  for (const char* name : {kCompleteMarkerName, kIncompleteMarkerName, kCompleteMarkerName}) {
+    if (std::optional<pb::ExportMarker> marker = read_marker(directory / name)) {
+      return CurrentMarker{name, *std::move(marker)};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace pipesort::worker

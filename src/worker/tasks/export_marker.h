@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/dataset_tasks.pb.h"
+
+// The markers and hidden entries of an export directory. Functions throw IoError, and are thread-safe.
+namespace pipesort::worker {
+
+inline constexpr const char* kIncompleteMarkerName = "_INCOMPLETE";
+inline constexpr const char* kCompleteMarkerName = "_SUCCESS";
+inline constexpr std::string_view kStagingPrefix = ".attempt-";
+inline constexpr std::string_view kBackupPrefix = ".replaced-";
+
+// These return the attempt in the name of a staging directory or a backup, or nothing for any other name.
+std::optional<std::uint64_t> parse_staging_name(std::string_view name);
+std::optional<std::uint64_t> parse_backup_name(std::string_view name);
+
+// Returns nothing for a missing marker. That of another program has no fields. The lists of names are sorted.
+std::optional<pb::ExportMarker> read_marker(const std::filesystem::path& path);
+
+// Returns a nonzero value that all markers of one export share, under any name of its directory.
+std::uint64_t get_export_id(const pb::ExportMarker& marker);
+
+// The marker that describes the files of a directory.
+struct CurrentMarker {
+  const char* name = nullptr;
+  pb::ExportMarker content;
+
+  bool is_complete() const { return std::string_view(name) == kCompleteMarkerName; }
+  bool is_foreign() const { return content.format_version() == 0; }
+  // Returns whether pipesort has written the file with this name.
+  bool owns_file(const std::string& file_name) const;
+};
+
+// Returns _SUCCESS, or else _INCOMPLETE, or else nothing.
+std::optional<CurrentMarker> find_current_marker(const std::filesystem::path& directory);
+
+}  // namespace pipesort::worker

@@ -1,0 +1,75 @@
+#include "worker/tasks/export_search.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "io/file.h"
+#include "io/paths.h"
+#include "worker/tasks/export_marker.h"
+
+namespace pipesort::worker {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMaxSearchDepth = 32;
+
+bool is_selected_export(const fs::path& directory, const pb::ExportTask& task) {
+  const std::optional<CurrentMarker> marker = find_current_marker(directory);
+  if (!marker || marker->is_foreign()) return false;
+  if (!task.has_max_unix_ms()) return true;
+  // An interrupted removal has left its own, recent marker.
+  if (!marker->is_complete() && marker->content.job_id() == task.marker().job_id()) return true;
+  if (marker->content.attempt() > 0) return static_cast<std::int64_t>(marker->content.attempt()) <= task.max_unix_ms();
+  // Release 0.2.0 wrote no attempts.
+  struct stat status {};
+  return io::get_file_system().stat(directory / marker->name, status) == 0 &&
+         io::convert_status(status).mtime_ns / 1'000'000 <= task.max_unix_ms();
+}
+
+// mkfs creates this directory for root alone, so the worker cannot have exported into it.
+bool is_private_lost_and_found(const fs::path& directory) {
+  return directory.filename() == "lost+found" && io::get_file_system().access(directory, R_OK | X_OK) != 0 &&
+         errno == EACCES;
+}
+
+void add_exports(const fs::path& directory, const pb::ExportTask& task, int max_depth, FoundExports& found) {
+  try {
+    if (io::get_entry_type(directory) != S_IFDIR || is_private_lost_and_found(directory)) return;
+    std::vector<std::string> names = max_depth > 0 ? io::list_names(directory) : std::vector<std::string>();
+    std::ranges::sort(names);
+    for (const std::string& name : names) {
+      if (!parse_staging_name(name) && !parse_backup_name(name))
+        add_exports(directory / name, task, max_depth - 1, found);
+    }
+    // After its subdirectories, so that it is empty when its turn comes.
+    if (is_selected_export(directory, task)) found.directories.push_back(directory);
+  } catch (const IoError& error) {
+    found.errors.emplace_back(error.what());
+  }
+}
+
+}  // namespace
+
+FoundExports find_exports(const fs::path& directory, const pb::ExportTask& task) {
+  FoundExports found;
+  add_exports(directory, task, task.has_max_unix_ms() ? kMaxSearchDepth : 0, found);
+  return found;
+}
+
+PathList resolve_export_directories(const fs::path& directory, const PathList& roots, const PathList& usable_roots) {
+  PathList directories;
+  for (const fs::path& root : usable_roots) {
+    // An absolute `directory` replaces the root.
+    const fs::path path = io::resolve_existing_prefix(root / directory);
+    if (!is_below_roots(path, roots)) {
+      throw InvalidInputError("directory={} is not below an export root of the worker, such as {}", directory.string(),
+                              root.string());
+    }
+    if (is_below_roots(path, usable_roots) && std::ranges::count(directories, path) == 0) directories.push_back(path);
+  }
+  return directories;
+}
+
+}  // namespace pipesort::worker
