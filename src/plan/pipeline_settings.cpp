@@ -13,7 +13,6 @@
 #include "storage/files/manifest_layout.h"
 #include "storage/parity/accumulator.h"
 #include "storage/parity/piece_rebuild.h"
-#include "storage/partition/striped_partition_writer.h"
 #include "storage/replica_reader.h"
 #include "util/error.h"
 
@@ -324,6 +323,9 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   reserved_bytes += choose_parity_rows(
       shape, arena_bytes, arena_bytes - std::min(arena_bytes, reserved_bytes + min_run_memory_bytes), settings);
   if (reserved_bytes + min_run_memory_bytes > arena_bytes) {
+    if (RoundShape smaller_shape = shape; std::exchange(smaller_shape.has_rebuilt_input, false)) {
+      return choose_pipeline_settings(hardware, smaller_shape);
+    }
     if (RoundShape plain_shape = shape; std::exchange(plain_shape.parity_unit_bytes, 0) > 0) {
       return choose_pipeline_settings(hardware, plain_shape);
     }
@@ -335,6 +337,13 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.run_memory_bytes = arena_bytes - reserved_bytes;
   settings.merge_extra_bytes = stage_bytes - merge_bytes;
   return settings;
+}
+
+storage::StripeLayout choose_stripe_layout(const PipelineSettings& settings, const RoundShape& shape,
+                                           std::uint64_t inherited_record_count) {
+  return storage::choose_stripe_layout(shape.record_size, {settings.stripe_buffer_bytes, settings.stripe_buffer_count},
+                                       settings.parity_row_count > 0 ? shape.parity_unit_bytes / shape.record_size : 0,
+                                       inherited_record_count);
 }
 
 sort::RunStoreSettings make_run_store_settings(const PipelineSettings& settings, const RoundShape& shape) {

@@ -7,6 +7,7 @@
 #include "exchange/relay_topology.h"
 #include "proto/common.pb.h"
 #include "sort/runs/run_settings.h"
+#include "storage/partition/stripe_layout.h"
 #include "util/numeric.h"
 
 namespace pipesort::plan {
@@ -116,8 +117,13 @@ struct PipelineSettings {
   std::size_t merge_extra_bytes = 0;
 };
 
-// Throws RefusedError, with the memory needed, if the stages do not fit in hardware.memory_bytes().
+// If memory is short, it omits the additional buffers for rebuilt input, and then the parity accumulator. Throws
+// RefusedError, with the memory needed, if the other stages do not fit in hardware.memory_bytes().
 PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, const RoundShape& shape);
+
+// `inherited_record_count` is RoundSpec.stripe_record_count.
+storage::StripeLayout choose_stripe_layout(const PipelineSettings& settings, const RoundShape& shape,
+                                           std::uint64_t inherited_record_count);
 
 sort::RunStoreSettings make_run_store_settings(const PipelineSettings& settings, const RoundShape& shape);
 

@@ -29,6 +29,10 @@ class FileWriter {
   // `block_crcs` is as in extend_checksums(). Throws IoError once all replicas have failed.
   void append(Buffer buffer, KnownCrcs block_crcs = {});
 
+  std::uint64_t get_size() const { return checksums_.size(); }
+  // Returns the last appended bytes, which the next append() inserts at the start of its buffer.
+  const std::vector<std::byte>& get_unqueued_bytes() const { return tail_; }
+
   // Starts to sync all replicas, without waiting. Optional; it lets several files sync in parallel.
   void start_finish();
 

@@ -1,6 +1,7 @@
 #include "coordinator/sort/finished_output.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "coordinator/health/protection.h"
 #include "sort/partition/key_range.h"
@@ -139,8 +140,9 @@ std::map<std::string, WorkerOutput> list_worker_outputs(const pb::SortProgress& 
       outputs[replica.worker()].finished_file_ids.push_back(file->id());
   }
   for (const pb::FinishedRange& finished : progress.finished_ranges()) {
-    if (!finished.partition().files().empty())
-      outputs[finished.worker()].stripe_record_count = finished.partition().stripe_record_count();
+    if (finished.partition().files().empty()) continue;
+    std::uint64_t& record_count = outputs[finished.worker()].stripe_record_count;
+    record_count = std::gcd(record_count, finished.partition().stripe_record_count());
   }
   return outputs;
 }

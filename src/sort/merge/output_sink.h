@@ -28,7 +28,7 @@ class OutputSink {
   virtual Buffer acquire(const std::stop_token& stop) = 0;
 
   // Takes the next stripe in key order. Its size() is a positive multiple of the record size. `block_crcs` has
-  // the CRC-32 of most of its blocks. Must not wait for a disk.
+  // the CRC-32 of each of its blocks as they were checked. Must not wait for a disk.
   virtual void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& stop) = 0;
 
   // The stripes of a key range have all been submitted.

@@ -66,7 +66,6 @@ OutputWriter::Stripe& OutputWriter::wait_for_stripe(std::uint64_t stripe_index, 
     is_acquiring_ = true;
     lock.unlock();
     Stripe stripe{.buffer = sink_.acquire(stop)};
-    if (block_size_ > 0) stripe.block_crcs.resize(stripe_record_count_ * format_.get_record_size() / block_size_);
     lock.lock();
     stripes_.push_back(std::move(stripe));
     is_acquiring_ = false;
@@ -82,8 +81,6 @@ OutputWriter::Part OutputWriter::fill_part(Stripe& stripe, std::uint64_t first_i
   const std::size_t tile_record_count = std::clamp(kTileBytes / record_size, kMinTileRecordCount, kMaxTileRecordCount);
   Part part{.order_checker = record::OrderChecker(record_size, format_.get_fields(), first_index, equal_keys_)};
   std::size_t offset = first_index % stripe_record_count_ * record_size;
-  // A block that two parts share is left to the sink.
-  std::size_t block_index = block_size_ > 0 ? divide_rounding_up(offset, block_size_) : 0;
   std::array<std::uint64_t, kMaxTileRecordCount> ordinals;
   Stopwatch stopwatch;
   for (const std::size_t end_index = record_index + record_count; record_index < end_index;) {
@@ -91,17 +88,45 @@ OutputWriter::Part OutputWriter::fill_part(Stripe& stripe, std::uint64_t first_i
     const MutableBytes tile(stripe.buffer.data() + offset, count * record_size);
     records.gather(record_index, record_size, tile.data(), std::span(ordinals).first(count));
     record_index += count;
-    offset += tile.size();
     times.copy_seconds += stopwatch.restart();
 
+    // The checksums come first, so that a change of the bytes at any time contradicts either them or the tally.
+    if (block_size_ > 0) extend_fragments(part, offset, tile);
+    offset += tile.size();
     part.tally.add_with_ordinals(tile, record_size, std::span(ordinals).first(count));
     part.order_checker.check_with_ordinals(tile, std::span(ordinals).first(count));
-    for (; block_size_ > 0 && (block_index + 1) * block_size_ <= offset; ++block_index) {
-      stripe.block_crcs[block_index] = compute_crc32({stripe.buffer.data() + block_index * block_size_, block_size_});
-    }
     times.check_seconds += stopwatch.restart();
   }
   return part;
+}
+
+void OutputWriter::extend_fragments(Part& part, std::size_t offset, Bytes bytes) const {
+  while (!bytes.empty()) {
+    if (part.fragments.empty() || offset % block_size_ == 0) part.fragments.push_back({.offset = offset});
+    BlockFragment& fragment = part.fragments.back();
+    const std::size_t size = std::min(bytes.size(), block_size_ - offset % block_size_);
+    fragment.crc = compute_crc32(bytes.first(size), fragment.crc);
+    fragment.size += size;
+    offset += size;
+    bytes = bytes.subspan(size);
+  }
+}
+
+std::vector<std::optional<std::uint32_t>> OutputWriter::list_block_crcs(const Stripe& stripe) const {
+  const Bytes bytes = stripe.buffer.get_bytes();
+  std::vector<std::optional<std::uint32_t>> crcs;
+  for (const auto& [first_index, part] : stripe.parts) {
+    for (const auto& [offset, size, crc] : part.fragments) {
+      const std::size_t block_offset = round_down(offset, block_size_);
+      const Bytes block = bytes.subspan(block_offset, std::min(block_size_, bytes.size() - block_offset));
+      if (offset == block_offset) crcs.emplace_back(size == block.size() ? crc : compute_crc32(block));
+      if (size < block.size() && compute_crc32(bytes.subspan(offset, size)) != crc) {
+        throw CorruptionError("output records from record_index={} on have changed in memory after they were checked",
+                              first_index);
+      }
+    }
+  }
+  return crcs;
 }
 
 // After an exception the stripe stays first and never becomes complete, which holds back all later ones.
@@ -112,7 +137,8 @@ void OutputWriter::submit_first_stripe(const std::stop_token& stop) {
     order_checker_.append(part.order_checker);
     tally_ += part.tally;
   }
-  sink_.submit(std::move(stripe.buffer), stripe.block_crcs, stop);
+  const std::vector<std::optional<std::uint32_t>> block_crcs = list_block_crcs(stripe);
+  sink_.submit(std::move(stripe.buffer), block_crcs, stop);
   stripes_.pop_front();
   ++submitted_stripe_count_;
 }

@@ -29,22 +29,30 @@ class OutputWriter {
 
   // Writes `records`, without their ordinals, at `first_index` of the output. Calls may run in any order, but
   // one may wait until those for lower indexes have returned. Throws ProofError unless the sort keys ascend strictly,
-  // CancelledError, and the errors of the sink. No stripe from the failed one on is submitted.
+  // CorruptionError if checked bytes have changed, CancelledError, and the errors of the sink. No stripe from the
+  // failed one on is submitted.
   void write(std::uint64_t first_index, const SortedRecords& records, OutputTimes& times, const std::stop_token& stop);
 
   // Submits the last stripe. Call it once, after all write() calls. Throws as they do, and ProofError for a gap.
   OutputSummary finish(const std::stop_token& stop);
 
  private:
+  // The bytes that a part has in one block of its stripe.
+  struct BlockFragment {
+    std::size_t offset = 0;
+    std::size_t size = 0;
+    std::uint32_t crc = 0;
+  };
+
   // Consecutive records of one stripe, which have been checked.
   struct Part {
     record::OrderChecker order_checker;
     record::Tally tally;
+    std::vector<BlockFragment> fragments;
   };
 
   struct Stripe {
     Buffer buffer;
-    std::vector<std::optional<std::uint32_t>> block_crcs;
     // By the output index of their first record.
     std::map<std::uint64_t, Part> parts;
     std::size_t record_count = 0;
@@ -53,6 +61,8 @@ class OutputWriter {
   Stripe& wait_for_stripe(std::uint64_t stripe_index, const std::stop_token& stop);
   Part fill_part(Stripe& stripe, std::uint64_t first_index, const SortedRecords& records, std::size_t record_index,
                  std::size_t record_count, OutputTimes& times) const;
+  void extend_fragments(Part& part, std::size_t offset, Bytes bytes) const;
+  std::vector<std::optional<std::uint32_t>> list_block_crcs(const Stripe& stripe) const;
   void submit_first_stripe(const std::stop_token& stop) REQUIRES(mutex_);
 
   const record::SortKeyFormat& format_;

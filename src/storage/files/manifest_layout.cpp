@@ -46,6 +46,17 @@ std::vector<Extent> list_stripes(const pb::Partition& partition) {
   return extents;
 }
 
+// Returns the stripe_file_indexes that describe `partition` with a divisor of its stripe size.
+std::vector<std::uint32_t> split_stripes(const pb::Partition& partition, std::uint64_t stripe_record_count) {
+  if (stripe_record_count == partition.stripe_record_count())
+    return {partition.stripe_file_indexes().begin(), partition.stripe_file_indexes().end()};
+  std::vector<std::uint32_t> file_indexes;
+  for (const Extent& extent : list_stripes(partition))
+    file_indexes.insert(file_indexes.end(), divide_rounding_up(extent.record_count, stripe_record_count),
+                        extent.file_index);
+  return file_indexes;
+}
+
 }  // namespace
 
 std::vector<pb::DataFile*> list_files(pb::Manifest& manifest) {
@@ -89,16 +100,18 @@ void append_partition(const pb::Partition& continuation, pb::Partition& partitio
   if (partition.files().empty()) {
     partition.set_stripe_record_count(continuation.stripe_record_count());
     partition.set_first_key(continuation.first_key());
-  } else if (partition.stripe_record_count() != continuation.stripe_record_count()) {
-    throw CorruptionError("a partition with stripe_record_count={} cannot be continued with stripe_record_count={}",
-                          partition.stripe_record_count(), continuation.stripe_record_count());
   }
+  const std::uint64_t stripe_record_count =
+      std::gcd(partition.stripe_record_count(), continuation.stripe_record_count());
+  std::vector<std::uint32_t> file_indexes = split_stripes(partition, stripe_record_count);
+  for (const std::uint32_t file_index : split_stripes(continuation, stripe_record_count))
+    file_indexes.push_back(partition.files_size() + file_index);
+  partition.set_stripe_record_count(stripe_record_count);
+  partition.mutable_stripe_file_indexes()->Assign(file_indexes.begin(), file_indexes.end());
   for (auto key_index : continuation.key_indexes()) {
     key_index.set_first_record(key_index.first_record() + count_records(partition));
     partition.mutable_key_indexes()->Add(std::move(key_index));
   }
-  for (const std::uint32_t file_index : continuation.stripe_file_indexes())
-    partition.add_stripe_file_indexes(partition.files_size() + file_index);
   partition.mutable_files()->MergeFrom(continuation.files());
   partition.set_last_key(continuation.last_key());
 }

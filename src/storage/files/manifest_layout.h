@@ -51,7 +51,7 @@ std::string find_home_worker(const pb::Partition& partition);
 std::vector<Extent> list_extents(const pb::Partition& partition);
 
 // Continues the striped `partition` with the files, stripes and keys of `continuation`. Either may be empty. The tally
-// is left to the caller. Throws CorruptionError if their stripes differ in size.
+// is left to the caller. If their stripes differ in size, the result has the greatest common divisor.
 void append_partition(const pb::Partition& continuation, pb::Partition& partition);
 
 // Returns one entry per file, in the order of partitions and files. Throws like list_extents().

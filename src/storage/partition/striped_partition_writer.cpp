@@ -29,18 +29,6 @@ std::vector<StripeCandidate> get_stripe_candidates(
   return resolved_candidates;
 }
 
-// FileWriter moves the bytes of an unaligned stripe within its buffer, so the buffer also holds a copy for the
-// accumulators.
-std::size_t get_min_stripe_buffer_bytes(std::size_t unit_bytes) {
-  return unit_bytes % kIoAlignment == 0 ? unit_bytes : 2 * round_up(unit_bytes, kIoAlignment);
-}
-
-std::uint64_t choose_stripe_record_count(std::size_t record_size, std::size_t buffer_bytes,
-                                         std::uint64_t unit_record_count) {
-  if (unit_record_count == 0) return choose_aligned_record_count(record_size, buffer_bytes);
-  return buffer_bytes / get_min_stripe_buffer_bytes(unit_record_count * record_size) * unit_record_count;
-}
-
 struct StripedPartitionWriter::Candidate {
   StripeCandidate targets;
   std::uint64_t file_id = 0;
@@ -54,7 +42,11 @@ struct StripedPartitionWriter::Candidate {
 StripedPartitionWriter::StripedPartitionWriter(const StorageContext& context, const Options& options,
                                                std::shared_ptr<BufferPool> pool,
                                                const std::vector<StripeCandidate>& candidates)
-    : context_(context), options_(options), pool_(std::move(pool)) {
+    : context_(context),
+      options_(options),
+      buffer_bytes_(get_stripe_buffer_bytes(options.record_size, options.stripe_record_count,
+                                            options.parity ? options.parity->unit_record_count() : 0)),
+      pool_(std::move(pool)) {
   partition_.set_stripe_record_count(options.stripe_record_count);
   if (options.parity) {
     parity_sender_.emplace(context, *options.parity);
@@ -67,21 +59,47 @@ StripedPartitionWriter::~StripedPartitionWriter() = default;
 
 Buffer StripedPartitionWriter::acquire(const std::stop_token& stop) {
   Buffer buffer = pool_->acquire(stop);
+  verifier_.verify_buffer(buffer.data());
   buffer.resize(options_.stripe_record_count * options_.record_size);
   return buffer;
 }
 
 void StripedPartitionWriter::submit(Buffer stripe, KnownCrcs block_crcs) {
+  if (stripe.capacity() < buffer_bytes_ || stripe.size() > options_.stripe_record_count * options_.record_size) {
+    throw CorruptionError(
+        "a buffer with size={} and capacity={} does not match stripe_record_count={} and buffer_bytes={}",
+        stripe.size(), stripe.capacity(), options_.stripe_record_count, buffer_bytes_);
+  }
   if (segments_ && segments_->add_stripe(parity_sender_->get_position_window())) start_new_files();
   Candidate& candidate = choose_candidate(stripe.size());
   candidate.writer->check_replicas();
-  if (parity_sender_) stripe = send_parity_units(candidate, std::move(stripe), block_crcs);
+  // The buffer is released when both the file and the accumulators have the bytes, and not before this call ends.
+  const auto owner = std::make_shared<const Buffer>(std::move(stripe));
+  if (parity_sender_) send_parity_units(candidate, owner, block_crcs);
   if (candidate.stripe_count++ == 0) {
     candidate.file_index = files_.size();
     files_.push_back(candidate.writer.get());
   }
   partition_.add_stripe_file_indexes(candidate.file_index);
-  candidate.writer->append(std::move(stripe), block_crcs);
+  append_to_file(*candidate.writer, owner, block_crcs);
+}
+
+void StripedPartitionWriter::append_to_file(FileWriter& file, const std::shared_ptr<const Buffer>& stripe,
+                                            KnownCrcs block_crcs) {
+  StripeVerifier::QueuedStripe queued{.prefix = file.get_unqueued_bytes()};
+  Buffer file_bytes = slice_buffer(stripe, {stripe->data(), round_up(stripe->size(), kIoAlignment)});
+  file_bytes.resize(stripe->size());
+  file.append(std::move(file_bytes), block_crcs);
+  queued.suffix = file.get_unqueued_bytes();
+  queued.bytes = {stripe->data(), queued.prefix.size() + stripe->size() - queued.suffix.size()};
+  schedule_verification(*stripe, block_crcs, std::move(queued));
+}
+
+void StripedPartitionWriter::schedule_verification(const Buffer& stripe, KnownCrcs block_crcs,
+                                                   StripeVerifier::QueuedStripe queued) {
+  if (block_crcs.size() < divide_rounding_up(stripe.size(), kChecksumBlockSize)) return;
+  queued.block_crcs.assign(block_crcs.begin(), block_crcs.end());
+  verifier_.add_stripe(stripe.data(), std::move(queued));
 }
 
 void StripedPartitionWriter::start_new_files() {
@@ -96,25 +114,23 @@ void StripedPartitionWriter::start_new_files() {
   }
 }
 
-// Returns the stripe for the file. Its buffer is released when both the file and the accumulators have the bytes.
-Buffer StripedPartitionWriter::send_parity_units(const Candidate& candidate, Buffer stripe, KnownCrcs block_crcs) {
-  const std::size_t size = stripe.size();
-  const std::size_t capacity = round_up(size, kIoAlignment);
-  const pb::ParityPlan& plan = parity_sender_->get_plan();
-  const std::uint64_t unit_record_count = plan.unit_record_count();
-  const auto owner = std::make_shared<const Buffer>(std::move(stripe));
-  MutableBytes units = owner->get_bytes();
-  if (unit_record_count * options_.record_size % kIoAlignment != 0) {
-    units = {owner->data() + capacity, size};
-    std::ranges::copy(owner->get_bytes(), units.begin());
+void StripedPartitionWriter::send_parity_units(const Candidate& candidate, const std::shared_ptr<const Buffer>& stripe,
+                                               KnownCrcs block_crcs) {
+  const std::uint64_t unit_bytes = parity_sender_->get_plan().unit_record_count() * options_.record_size;
+  const std::uint64_t offset = candidate.writer->get_size();
+  // The checksums in a parity file do not cover a unit's index, so no reader could detect a wrong one.
+  if (offset % unit_bytes != 0) {
+    throw CorruptionError("a stripe at offset={} does not start a parity unit of unit_bytes={}", offset, unit_bytes);
+  }
+  MutableBytes units = stripe->get_bytes();
+  if (unit_bytes % kIoAlignment != 0) {
+    units = {stripe->data() + round_up(stripe->size(), kIoAlignment), stripe->size()};
+    std::ranges::copy(stripe->get_bytes(), units.begin());
+    schedule_verification(*stripe, block_crcs, {.bytes = units});
   }
   parity_sender_->send_units({candidate.file_id, candidate.targets.front().worker, segments_->get_layout_index(),
                               segments_->count_layout_units(), segments_->get_position()},
-                             candidate.stripe_count * options_.stripe_record_count / unit_record_count, owner, units,
-                             block_crcs);
-  Buffer file_bytes = slice_buffer(owner, {owner->data(), capacity});
-  file_bytes.resize(size);
-  return file_bytes;
+                             offset / unit_bytes, stripe, units, block_crcs);
 }
 
 // DiskSet picks the local disk, because it knows the reads that each still has to do. Among that disk's candidates and
@@ -177,6 +193,7 @@ pb::Partition StripedPartitionWriter::finish(const std::stop_token& stop) {
   for (FileWriter* file : files_) file->start_finish();
   for (FileWriter* file : files_) *partition_.add_files() = file->finish(stop);
   if (parity_sender_) parity_sender_->wait_until_sent(stop);
+  verifier_.verify_all_buffers();
   return std::move(partition_);
 }
 

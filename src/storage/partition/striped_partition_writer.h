@@ -10,6 +10,8 @@
 #include "storage/file_writer.h"
 #include "storage/parity/segment_schedule.h"
 #include "storage/parity/sender.h"
+#include "storage/partition/stripe_layout.h"
+#include "storage/partition/stripe_verifier.h"
 #include "util/concurrency/buffer_pool.h"
 #include "util/concurrency/mutex.h"
 
@@ -23,13 +25,6 @@ std::vector<StripeCandidate> get_stripe_candidates(
     const google::protobuf::RepeatedPtrField<pb::OutputCandidate>& candidates,
     const google::protobuf::RepeatedPtrField<pb::RoundMember>& members);
 
-// Returns the size of the smallest stripe buffer for parity units of `unit_bytes`.
-std::size_t get_min_stripe_buffer_bytes(std::size_t unit_bytes);
-
-// Returns the records of a stripe for buffers of `buffer_bytes`. `unit_record_count` is 0 without parity.
-std::uint64_t choose_stripe_record_count(std::size_t record_size, std::size_t buffer_bytes,
-                                         std::uint64_t unit_record_count);
-
 // Writes one partition as stripes, each to the candidate whose disks will finish their remaining work first.
 // acquire(), add_candidates() and drop_worker() are thread-safe; submit() and finish() belong to one thread at a time.
 class StripedPartitionWriter {
@@ -37,23 +32,26 @@ class StripedPartitionWriter {
   struct Options {
     std::uint64_t dataset_id = 0;
     std::size_t record_size = 0;
-    // Take it from choose_stripe_record_count().
+    // Take it from choose_stripe_layout().
     std::uint64_t stripe_record_count = 0;
     // If set, each stripe is also sent to the parity accumulators of this plan, whose members need names and addresses.
     std::optional<pb::ParityPlan> parity;
   };
 
-  // The buffers of `pool` must hold one stripe. The caller may grow the pool at any time.
+  // The buffers of `pool` need get_stripe_buffer_bytes(), whose error it throws. The caller may grow the pool at any
+  // time.
   StripedPartitionWriter(const StorageContext& context, const Options& options, std::shared_ptr<BufferPool> pool,
                          const std::vector<StripeCandidate>& candidates);
   ~StripedPartitionWriter();
 
-  // Waits for a buffer, whose size() is one stripe. Throws CancelledError.
+  // Waits for a buffer, whose size() is one stripe. Throws CancelledError, and CorruptionError if its previous stripe
+  // has changed before its writes ended.
   Buffer acquire(const std::stop_token& stop);
 
-  // Queues the next stripe, without waiting. Only the last one may be shorter, and none may be empty. Without parity
-  // the buffer may come from any pool. `block_crcs` is as in FileWriter::append(). Throws IoError once a file has lost
-  // all its replicas. With parity such a file is an erasure instead, as long as another candidate is left.
+  // Queues the next stripe, without waiting. Only the last one may be shorter, and none may be empty. The buffer is
+  // from acquire(). `block_crcs` is as in FileWriter::append(). If it covers all blocks, the stripe is verified after
+  // its writes. Throws IoError once a file has lost all its replicas. With parity such a file is an erasure instead, as
+  // long as another candidate is left.
   void submit(Buffer stripe, KnownCrcs block_crcs = {});
 
   // Starts to sync the files. Further stripes go to new ones, so the latest stripe may have been short.
@@ -67,8 +65,8 @@ class StripedPartitionWriter {
   void drop_worker(const std::string& worker);
 
   // Syncs all files in parallel, and waits until the parity accumulators have all units. Returns the files, with their
-  // synced replicas, and the stripe layout; the caller adds the tally and the keys. Throws like submit(), and
-  // CancelledError.
+  // synced replicas, and the stripe layout; the caller adds the tally and the keys. Throws like submit() and
+  // acquire().
   pb::Partition finish(const std::stop_token& stop);
 
  private:
@@ -76,11 +74,15 @@ class StripedPartitionWriter {
 
   std::unique_ptr<Candidate> create_candidate(const StripeCandidate& targets) const REQUIRES(mutex_);
   Candidate& choose_candidate(std::size_t stripe_size);
-  Buffer send_parity_units(const Candidate& candidate, Buffer stripe, KnownCrcs block_crcs);
+  void send_parity_units(const Candidate& candidate, const std::shared_ptr<const Buffer>& stripe, KnownCrcs block_crcs);
+  void append_to_file(FileWriter& file, const std::shared_ptr<const Buffer>& stripe, KnownCrcs block_crcs);
+  void schedule_verification(const Buffer& stripe, KnownCrcs block_crcs, StripeVerifier::QueuedStripe queued);
 
   const StorageContext context_;
   const Options options_;
+  const std::size_t buffer_bytes_;
   const std::shared_ptr<BufferPool> pool_;
+  StripeVerifier verifier_;
   Mutex mutex_;
   std::vector<std::unique_ptr<Candidate>> candidates_ GUARDED_BY(mutex_);
   // Those of earlier segments.

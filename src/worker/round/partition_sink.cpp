@@ -5,49 +5,18 @@
 
 namespace pipesort::worker {
 
-namespace {
-
-std::uint64_t get_unit_record_count(const Round& round) {
-  return round.settings.parity_row_count > 0 ? round.spec.parity().unit_record_count() : 0;
-}
-
-std::uint64_t choose_stripe_record_count(const Round& round) {
-  if (round.spec.stripe_record_count() > 0) return round.spec.stripe_record_count();
-  return storage::choose_stripe_record_count(round.spec.record_size(), round.settings.stripe_buffer_bytes,
-                                             get_unit_record_count(round));
-}
-
-// The stripes of a continued partition may be larger than those that this round's settings would choose.
-std::shared_ptr<BufferPool> create_stripe_pool(const Round& round, std::uint64_t stripe_record_count,
-                                               const std::stop_token& stop) {
-  const std::uint64_t unit_record_count = get_unit_record_count(round);
-  const std::size_t record_size = round.spec.record_size();
-  const std::size_t stripe_bytes = unit_record_count == 0
-                                       ? stripe_record_count * record_size
-                                       : stripe_record_count / unit_record_count *
-                                             storage::get_min_stripe_buffer_bytes(unit_record_count * record_size);
-  const std::size_t buffer_bytes = std::max(round.settings.stripe_buffer_bytes, stripe_bytes);
-  const std::size_t pool_bytes = round.settings.stripe_buffer_bytes * round.settings.stripe_buffer_count;
-  if (buffer_bytes > pool_bytes)
-    throw RefusedError("stripe_bytes={} of a continued partition exceeds the worker's output memory of {} bytes",
-                       stripe_bytes, pool_bytes);
-  return std::make_shared<BufferPool>(round.context.storage.arena, buffer_bytes, pool_bytes / buffer_bytes, stop);
-}
-
-}  // namespace
-
 PartitionSink::PartitionSink(Round& round, std::uint64_t expected_record_count,
                              std::atomic<std::uint64_t>& output_record_count, const std::stop_token& stop)
     : round_(round),
       output_record_count_(output_record_count),
       declared_writes_(round.context.disks->declare_writes(expected_record_count * round.spec.record_size())),
-      stripe_record_count_(choose_stripe_record_count(round)),
       writer_(round.context.storage,
               {.dataset_id = round.spec.output_dataset_id(),
                .record_size = round.spec.record_size(),
-               .stripe_record_count = stripe_record_count_,
-               .parity = round.settings.parity_row_count > 0 ? std::optional(round.spec.parity()) : std::nullopt},
-              create_stripe_pool(round, stripe_record_count_, stop),
+               .stripe_record_count = round.stripes.stripe_record_count,
+               .parity = round.stripes.sends_parity_units ? std::optional(round.spec.parity()) : std::nullopt},
+              std::make_shared<BufferPool>(round.context.storage.arena, round.stripes.memory.buffer_bytes,
+                                           round.stripes.memory.buffer_count, stop),
               storage::get_stripe_candidates(round.spec.output_candidates(), round.spec.members())),
       index_writer_(round.context.storage,
                     {.dataset_id = round.spec.output_dataset_id(),
@@ -58,11 +27,7 @@ PartitionSink::PartitionSink(Round& round, std::uint64_t expected_record_count,
   updater_.spawn("output-targets", [this](const std::stop_token& thread_stop) { follow_updates(thread_stop); });
 }
 
-std::size_t PartitionSink::get_checksum_block_size() const {
-  // Otherwise the blocks of a stripe are not those of its file.
-  const bool is_aligned = stripe_record_count_ * round_.spec.record_size() % storage::kChecksumBlockSize == 0;
-  return is_aligned ? storage::kChecksumBlockSize : 0;
-}
+std::size_t PartitionSink::get_checksum_block_size() const { return storage::kChecksumBlockSize; }
 
 void PartitionSink::submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& /*stop*/) {
   output_record_count_ += stripe.size() / round_.spec.record_size();
@@ -86,7 +51,7 @@ std::vector<pb::Partition> PartitionSink::finish(const std::stop_token& stop) {
   int first_file_index = 0;
   for (std::size_t index = 0; index < partitions.size(); ++index) {
     pb::Partition& partition = partitions[index];
-    partition.set_stripe_record_count(stripe_record_count_);
+    partition.set_stripe_record_count(get_stripe_record_count());
     while (partition.stripe_file_indexes_size() < stripe_counts_[index]) {
       const auto file_index = static_cast<int>(output.stripe_file_indexes(stripe_index++));
       if (file_index - first_file_index == partition.files_size())

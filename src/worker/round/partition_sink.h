@@ -18,7 +18,7 @@ class PartitionSink final : public sort::OutputSink {
   PartitionSink(Round& round, std::uint64_t expected_record_count, std::atomic<std::uint64_t>& output_record_count,
                 const std::stop_token& stop);
 
-  std::size_t get_stripe_record_count() const override { return stripe_record_count_; }
+  std::size_t get_stripe_record_count() const override { return round_.stripes.stripe_record_count; }
   std::size_t get_checksum_block_size() const override;
   Buffer acquire(const std::stop_token& stop) override { return writer_.acquire(stop); }
   void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& stop) override;
@@ -36,7 +36,6 @@ class PartitionSink final : public sort::OutputSink {
   Round& round_;
   std::atomic<std::uint64_t>& output_record_count_;
   io::DeclaredBytes declared_writes_;
-  const std::size_t stripe_record_count_;
   storage::StripedPartitionWriter writer_;
   storage::KeyIndexWriter index_writer_;
   // By range. The last entry is that of the open one.

@@ -37,7 +37,7 @@ pb::FinishedRange make_finished_range(const sort::OutputSummary& output, pb::Par
 // Throws `error` if the merged output cannot be kept: its only copy would have to be synced on the bad disk.
 void abandon_unmerged_records(Round& round, const io::DiskFailedError& error) {
   const auto has_replicas = [](const pb::OutputCandidate& candidate) { return candidate.targets_size() > 1; };
-  if (round.settings.parity_row_count == 0 && !std::ranges::all_of(round.spec.output_candidates(), has_replicas))
+  if (!round.stripes.sends_parity_units && !std::ranges::all_of(round.spec.output_candidates(), has_replicas))
     throw error;
   round.state.modify([&](RoundState& state) { state.machine.abandon_ranges(error.what()); });
 }

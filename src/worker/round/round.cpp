@@ -61,6 +61,7 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
             .may_reread = spec.may_reread(),
             .reserve_bytes = context.reserve_bytes},
       settings(plan::choose_pipeline_settings(context.hardware, shape)),
+      stripes(plan::choose_stripe_layout(settings, shape, spec.stripe_record_count())),
       input(*context.storage.store, spec),
       state({.machine = RoundMachine(
                  input, context.disks->get_disk_count(),

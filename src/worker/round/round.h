@@ -43,6 +43,7 @@ struct Round {
   const std::optional<exchange::RelayTopology> relay_topology;
   const plan::RoundShape shape;
   const plan::PipelineSettings settings;
+  const storage::StripeLayout stripes;
   RoundInput input;
   // Set once the run store has its memory. Until then the store waits for every borrowed buffer, and all senders wait
   // for the store, so no stage may keep such a buffer for work that depends on the exchange.

@@ -144,7 +144,7 @@ TEST_F(OutputWriterTest, DetectsGapBetweenParts) {
   EXPECT_THROW(writer.finish({}), ProofError);
 }
 
-TEST_F(OutputWriterTest, ChecksumsTheBlocksThatLieInOnePart) {
+TEST_F(OutputWriterTest, ChecksumsAllBlocksOfAStripe) {
   class ChecksumSink final : public CollectingSink {
    public:
     using CollectingSink::CollectingSink;
@@ -160,11 +160,31 @@ TEST_F(OutputWriterTest, ChecksumsTheBlocksThatLieInOnePart) {
   write_part(writer, 0, 15);
   write_part(writer, 15, 35);
   const auto compute_block_crc = [&](std::size_t index) {
-    return compute_crc32(Bytes(sink.get_records()).subspan(index * 1024, 1024));
+    const Bytes rest = Bytes(sink.get_records()).subspan(index * 1024);
+    return compute_crc32(rest.first(std::min<std::size_t>(1024, rest.size())));
   };
-  const std::vector<std::optional<std::uint32_t>> expected_crcs = {compute_block_crc(0), std::nullopt,
-                                                                   compute_block_crc(2), compute_block_crc(3)};
+  const std::vector<std::optional<std::uint32_t>> expected_crcs = {
+      compute_block_crc(0), compute_block_crc(1), compute_block_crc(2), compute_block_crc(3), compute_block_crc(4)};
   EXPECT_EQ(sink.crcs, expected_crcs);
+}
+
+TEST_F(OutputWriterTest, SharedBlockThatChangesAfterItsCheckGetsNoChecksum) {
+  class ExposingSink final : public CollectingSink {
+   public:
+    using CollectingSink::CollectingSink;
+    std::size_t get_checksum_block_size() const override { return 1024; }
+    Buffer acquire(const std::stop_token& stop) override {
+      Buffer buffer = CollectingSink::acquire(stop);
+      address = buffer.data();
+      return buffer;
+    }
+    std::byte* address = nullptr;
+  };
+  ExposingSink sink(kRecordSize, kStripeRecordCount);
+  OutputWriter writer(format_, sink);
+  write_part(writer, 0, 15);
+  sink.address[15 * kRecordSize - 1] ^= std::byte{1};
+  EXPECT_THROW(write_part(writer, 15, 35), CorruptionError);
 }
 
 }  // namespace

@@ -39,7 +39,14 @@ TEST(ManifestLayoutTest, ContinuedPartitionHasAShortStripeInItsMiddle) {
   append_partition(make_partition({10, 2}, 10, {0, 1}), partition);
   EXPECT_THAT(list_extents(partition),
               ElementsAre(Extent{0, 0, 10}, Extent{0, 10, 3}, Extent{1, 0, 10}, Extent{2, 0, 2}));
-  EXPECT_THROW(append_partition(make_partition({4}, 5, {0}), partition), CorruptionError);
+}
+
+TEST(ManifestLayoutTest, ContinuationWithSmallerStripesSplitsTheEarlierOnes) {
+  pb::Partition partition = make_partition({17, 10}, 10, {0, 1, 0});
+  append_partition(make_partition({5, 4}, 5, {0, 1}), partition);
+  EXPECT_THAT(list_extents(partition),
+              ElementsAre(Extent{0, 0, 5}, Extent{0, 5, 5}, Extent{1, 0, 5}, Extent{1, 5, 5}, Extent{0, 10, 5},
+                          Extent{0, 15, 2}, Extent{2, 0, 5}, Extent{3, 0, 4}));
 }
 
 TEST(ManifestLayoutTest, OrdinalsContinueAcrossPartitions) {
