@@ -41,6 +41,8 @@ void DrainMonitor::request_listing(const std::string& worker) {
     if (report.state() != pb::TaskReport::succeeded) return;
     const auto& exports = report.dataset_result().held_exports();
     listing.directories_by_hash = {exports.begin(), exports.end()};
+    const auto& reasons = report.dataset_result().export_skip_reasons();
+    listing.skip_reasons = {reasons.begin(), reasons.end()};
     listing.attempt = attempt;
   };
   listing.task_id =
@@ -67,6 +69,7 @@ std::set<std::string> DrainMonitor::list_remaining_exports(const std::string& wo
     });
     if (!is_shared) directories.insert(held.second);
   }
+  for (const std::string& reason : listings_.at(worker).skip_reasons) directories.insert("(unknown: " + reason + ")");
   return directories;
 }
 

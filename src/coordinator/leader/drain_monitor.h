@@ -30,11 +30,14 @@ class DrainMonitor {
     // ExportLedger::find_settled_attempt() when `directories_by_hash` was requested.
     std::optional<std::uint64_t> attempt;
     std::map<std::uint64_t, std::string> directories_by_hash;
+    // One for each root or directory that could not be read.
+    std::set<std::string> skip_reasons;
   };
 
   void request_listing(const std::string& worker);
   bool has_current_listing(const std::string& worker) const;
-  // Leaves out the directories that a worker which stays has listed too, because they are on shared storage.
+  // Leaves out the directories that a worker which stays has listed too, because they are on shared storage. What could
+  // not be read counts as an export.
   std::set<std::string> list_remaining_exports(const std::string& worker) const;
 
   ClusterState& cluster_;

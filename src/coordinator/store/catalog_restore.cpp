@@ -1,5 +1,8 @@
 #include "coordinator/store/catalog_restore.h"
 
+#include <algorithm>
+#include <functional>
+
 #include "coordinator/store/job_history.h"
 #include "net/security/client_identity.h"
 
@@ -13,7 +16,13 @@ catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries
   revocation.set_name(net::kAllClientNames);
   revocation.set_revoked_unix_ms(unix_ms);
   entries[make_catalog_key(kClientPrefix, revocation.name())] = revocation.SerializeAsString();
-  entries.erase(kExportLedgerKey);
+  if (const auto entry = entries.find(kExportLedgerKey); entry != entries.end()) {
+    auto ledger = parse_catalog_entry<pb::ExportLedgerRecord>(*entry);
+    auto& cleanups = *ledger.mutable_cleanups();
+    cleanups.erase(std::remove_if(cleanups.begin(), cleanups.end(), std::not_fn(&pb::ExportCleanup::has_job_ended)),
+                   cleanups.end());
+    entry->second = ledger.SerializeAsString();
+  }
   take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix);
   take_catalog_entries<pb::SortProgress>(entries, kSortPrefix);
   for (pb::JobRecord& record : take_catalog_entries<pb::JobRecord>(entries, kJobPrefix)) {
