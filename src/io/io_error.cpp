@@ -14,6 +14,10 @@ void throw_io_error(int error_number, std::string_view operation) {
     case EROFS:
     case EUCLEAN:
       throw DiskFailedError("{}", message);
+    case EMFILE:
+    case ENFILE:
+    case ENOMEM:
+      throw ResourceLimitError("{}", message);
     default:
       throw IoError("{}", message);
   }

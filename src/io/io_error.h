@@ -19,7 +19,13 @@ class DiskFailedError : public IoError {
   using IoError::IoError;
 };
 
-// Throws NoSpaceError, DiskFailedError or IoError, depending on `error_number`. `operation` starts the message.
+// EMFILE, ENFILE or ENOMEM, which says nothing about the file.
+class ResourceLimitError : public IoError {
+ public:
+  using IoError::IoError;
+};
+
+// Throws IoError or one of these subclasses, depending on `error_number`. `operation` starts the message.
 [[noreturn]] void throw_io_error(int error_number, std::string_view operation);
 // The same for errno, with the message "cannot <verb> <path>".
 [[noreturn]] void throw_errno(std::string_view verb, const std::filesystem::path& path);

@@ -34,7 +34,9 @@ record::InputFile describe_lines(const pb::ImportedFile& imported, std::size_t r
 
 struct ReplicaReader::Source {
   Source(FileStore& store, const DataFileInfo& info, pb::Replica replica)
-      : store(store), info(info), replica(std::move(replica)) {}
+      : store(store), info(info), replica(std::move(replica)) {
+    this->replica.set_disk_index(store.locate_replica(info, this->replica));
+  }
 
   std::uint64_t get_size() const { return info.record_count * info.record_size; }
   ManagedDirectory& get_directory() const { return store.get_directory(replica.disk_index()); }
@@ -78,7 +80,7 @@ struct ReplicaReader::Source {
 
   FileStore& store;
   const DataFileInfo info;
-  const pb::Replica replica;
+  pb::Replica replica;
   Mutex mutex;
   std::weak_ptr<io::File> shared_file GUARDED_BY(mutex);
   std::optional<io::DiskFuture> checksum_read GUARDED_BY(mutex);
@@ -98,9 +100,12 @@ struct PendingRead::State {
     } catch (const record::InvalidRecordError& error) {
       throw record::InvalidRecordError("worker {}: {}", source->replica.worker(), error.what());
     } catch (const CorruptionError&) {
-      const bool is_imported = source->replica.has_imported();
-      source->get_directory().get_damage_log().add_range(source->info.dataset_id, source->info.file_id,
-                                                         is_imported ? 0 : start, is_imported ? UINT64_MAX : end);
+      const DataFileInfo& info = source->info;
+      if (source->replica.has_imported()) {
+        source->get_directory().get_damage_log().add_range(info.dataset_id, info.file_id);
+      } else {
+        source->get_directory().record_damage(info.dataset_id, info.file_id, start, end);
+      }
       rethrow_as_replica_error(source->info, source->replica);
     } catch (const Error&) {
       rethrow_as_replica_error(source->info, source->replica);

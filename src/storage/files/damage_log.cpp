@@ -31,9 +31,10 @@ bool is_range_damaged(const pb::DamagedFile& file, std::uint64_t start, std::uin
                              [&](const pb::ByteRange& range) { return range.start() < end && start < range.end(); });
 }
 
-void DamageLog::add_range(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t start, std::uint64_t end) {
+bool DamageLog::add_range(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t start, std::uint64_t end) {
   const MutexLock lock(mutex_);
   pb::DamagedFile& file = files_[file_id];
+  const std::string previous = file.SerializeAsString();
   file.set_dataset_id(dataset_id);
   file.set_file_id(file_id);
   pb::ByteRange& range = *file.add_ranges();
@@ -44,6 +45,7 @@ void DamageLog::add_range(std::uint64_t dataset_id, std::uint64_t file_id, std::
             [](const auto* left, const auto* right) { return left->start() < right->start(); });
   join_close_ranges(ranges);
   changed_file_ids_.insert(file_id);
+  return file.SerializeAsString() != previous;
 }
 
 void DamageLog::remove_file(std::uint64_t file_id) {
@@ -54,6 +56,16 @@ void DamageLog::remove_file(std::uint64_t file_id) {
 void DamageLog::remove_dataset(std::uint64_t dataset_id) {
   const MutexLock lock(mutex_);
   std::erase_if(files_, [&](const auto& entry) { return entry.second.dataset_id() == dataset_id; });
+}
+
+void DamageLog::replace_files(std::map<std::uint64_t, pb::DamagedFile> files) {
+  const MutexLock lock(mutex_);
+  files_ = std::move(files);
+}
+
+std::optional<pb::DamagedFile> DamageLog::find_file(std::uint64_t file_id) const {
+  const MutexLock lock(mutex_);
+  return files_.contains(file_id) ? std::optional(files_.at(file_id)) : std::nullopt;
 }
 
 bool DamageLog::has_file(std::uint64_t file_id) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -16,13 +17,16 @@ bool is_range_damaged(const pb::DamagedFile& file, std::uint64_t start, std::uin
 // because its other blocks may be the only copy. Thread-safe.
 class DamageLog {
  public:
-  // The default range is for damage that has no position, such as a malformed checksum file.
-  void add_range(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t start = 0,
+  // The default range is for damage that has no position, such as a malformed checksum file. Returns whether the
+  // ranges have changed.
+  bool add_range(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t start = 0,
                  std::uint64_t end = UINT64_MAX);
-  // For a file that has been written again.
+  // For a file that has been written again, deleted, or read whole without an error.
   void remove_file(std::uint64_t file_id);
   void remove_dataset(std::uint64_t dataset_id);
+  void replace_files(std::map<std::uint64_t, pb::DamagedFile> files);
   bool has_file(std::uint64_t file_id) const;
+  std::optional<pb::DamagedFile> find_file(std::uint64_t file_id) const;
   // Returns the first end of a damaged range that lies after `offset`, or UINT64_MAX.
   std::uint64_t find_range_end(std::uint64_t file_id, std::uint64_t offset) const;
 

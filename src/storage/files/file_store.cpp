@@ -76,11 +76,25 @@ void FileStore::confirm_replica(const DataFileInfo& file, const pb::Replica& rep
     if (directory.get_damage_log().has_file(file.file_id))
       throw CorruptionError("an earlier read met a bad sector or checksum");
     if (replica.has_imported()) return directory.get_disk().check_readable(*open_imported_file(replica.imported()));
-    directory.open_data(file.dataset_id, file.file_id, file.record_count * file.record_size);
-    directory.open_checksums(file.dataset_id, file.file_id);
+    try {
+      directory.open_data(file.dataset_id, file.file_id, file.record_count * file.record_size);
+      directory.open_checksums(file.dataset_id, file.file_id);
+    } catch (const CorruptionError&) {
+      directory.record_damage(file.dataset_id, file.file_id);
+      throw;
+    }
   } catch (const Error&) {
     rethrow_as_replica_error(file, replica);
   }
+}
+
+std::uint32_t FileStore::locate_replica(const DataFileInfo& file, const pb::Replica& replica) const {
+  if (replica.has_imported()) return replica.disk_index();
+  for (std::size_t step = 0; step < directories_.size(); ++step) {
+    const std::size_t index = (replica.disk_index() + step) % directories_.size();
+    if (directories_[index]->contains_file(file.dataset_id, file.file_id)) return index;
+  }
+  return replica.disk_index();
 }
 
 pb::Replica FileStore::describe_imported_file(const fs::path& path, std::uint64_t offset) const {

@@ -46,6 +46,10 @@ class FileStore {
   // usable disk; an imported file is unchanged. Reads no records. Throws BadReplicaError.
   void confirm_replica(const DataFileInfo& file, const pb::Replica& replica) const;
 
+  // Returns the disk from which to read `replica`. A reader's manifest may be older than a change of the disks' order,
+  // so this is another disk if only that has the managed file.
+  std::uint32_t locate_replica(const DataFileInfo& file, const pb::Replica& replica) const;
+
   // Returns a replica that refers to the regular file at `path`, with symbolic links resolved, its identity, and the
   // disk whose queue serves it. `offset` is that of the first record. Throws InvalidInputError if the file is
   // unreadable or not below an import root.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "io/paths.h"
+#include "io/small_file.h"
 #include "io/temporary_link.h"
 #include "storage/files/manifest_layout.h"
 #include "util/hex.h"
@@ -29,9 +30,28 @@ void visit_entries(const fs::path& directory, const std::function<void(const fs:
   if (io::get_file_system().scandir(directory, visit_name) != 0 && errno != ENOENT) io::throw_errno("list", directory);
 }
 
+// The name of write_file_atomically()'s temporary file starts with a dot.
+bool is_temporary_file(const fs::path& path) {
+  const std::string stem = path.stem();
+  return path.extension() == ".tmp" && parse_id(stem.substr(stem.starts_with('.') ? 1 : 0));
+}
+
 bool is_service_file(const fs::path& path) {
   const fs::path extension = path.extension();
-  return parse_id(path.stem()) && (extension == ".dat" || extension == ".crc" || extension == ".tmp");
+  return is_temporary_file(path) ||
+         (parse_id(path.stem()) && (extension == ".dat" || extension == ".crc" || extension == ".bad"));
+}
+
+// An unreadable or malformed damage file marks all bytes as damaged.
+pb::DamagedFile read_damage_file(const fs::path& path, std::uint64_t dataset_id, std::uint64_t file_id) {
+  pb::DamagedFile file;
+  if (!file.ParseFromString(io::try_read_small_file(path)) || file.file_id() != file_id || file.ranges().empty()) {
+    file.Clear();
+    file.add_ranges()->set_end(UINT64_MAX);
+  }
+  file.set_dataset_id(dataset_id);
+  file.set_file_id(file_id);
+  return file;
 }
 
 fs::path make_temporary_path(const fs::path& directory) {
@@ -53,9 +73,11 @@ void ManagedDirectory::scan() {
   const fs::path root = get_directory(0).parent_path();
   io::make_directory(root, S_IRWXU);
   std::map<std::uint64_t, Dataset> datasets;
+  std::map<std::uint64_t, pb::DamagedFile> damaged_files;
   visit_entries(root, [&](const fs::path& path) {
     try {
-      if (const auto dataset_id = parse_id(path.filename())) datasets[*dataset_id] = scan_dataset(*dataset_id);
+      if (const auto dataset_id = parse_id(path.filename()))
+        datasets[*dataset_id] = scan_dataset(*dataset_id, damaged_files);
     } catch (const IoError& error) {
       spdlog::error("dataset_directory_unreadable error={}", quote_log_value(error.what()));
     }
@@ -65,23 +87,34 @@ void ManagedDirectory::scan() {
   io::sync_directory(disk_.get_directory());
   const MutexLock lock(mutex_);
   datasets_ = std::move(datasets);
+  damage_log_.replace_files(std::move(damaged_files));
 }
 
-ManagedDirectory::Dataset ManagedDirectory::scan_dataset(std::uint64_t dataset_id) const {
+ManagedDirectory::Dataset ManagedDirectory::scan_dataset(
+    std::uint64_t dataset_id, std::map<std::uint64_t, pb::DamagedFile>& damaged_files) const {
   Dataset dataset;
   std::vector<std::uint64_t> checksum_file_ids;
+  std::vector<std::uint64_t> damaged_file_ids;
   visit_entries(get_directory(dataset_id), [&](const fs::path& path) {
     dataset.is_published |= path.filename() == kPublishedMarker;
+    // This fails on a read-only file system, whose files are of use all the same.
+    if (is_temporary_file(path)) io::get_file_system().unlink(path);
     const auto file_id = parse_id(path.stem());
     if (!file_id) return;
-    // This fails on a read-only file system, whose files are of use all the same.
-    if (path.extension() == ".tmp") io::get_file_system().unlink(path);
+    if (path.extension() == ".bad") damaged_file_ids.push_back(*file_id);
     if (path.extension() == ".dat") dataset.commit_times[*file_id] = Clock::now();
     if (path.extension() == ".crc") checksum_file_ids.push_back(*file_id);
   });
   std::ranges::sort(checksum_file_ids);
   std::erase_if(dataset.commit_times,
                 [&](const auto& entry) { return !std::ranges::binary_search(checksum_file_ids, entry.first); });
+  for (const std::uint64_t file_id : damaged_file_ids) {
+    if (!dataset.commit_times.contains(file_id)) {
+      io::get_file_system().unlink(get_damage_path(dataset_id, file_id));
+      continue;
+    }
+    damaged_files[file_id] = read_damage_file(get_damage_path(dataset_id, file_id), dataset_id, file_id);
+  }
   // The previous process may have ended before it synced the marker or the entries.
   if (dataset.is_published) io::File::open_for_reading(get_directory(dataset_id) / kPublishedMarker)->sync();
   io::sync_directory(get_directory(dataset_id));
@@ -126,6 +159,67 @@ bool ManagedDirectory::is_deleted(std::uint64_t dataset_id) const {
   return deleted_dataset_ids_.contains(dataset_id);
 }
 
+bool ManagedDirectory::contains_file(std::uint64_t dataset_id, std::uint64_t file_id) const {
+  const MutexLock lock(mutex_);
+  return has_file(dataset_id, file_id);
+}
+
+void ManagedDirectory::record_damage(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t start,
+                                     std::uint64_t end) {
+  {
+    const MutexLock lock(mutex_);
+    // A read may have overlapped the deletion of the file.
+    if (!has_file(dataset_id, file_id) || !damage_log_.add_range(dataset_id, file_id, start, end)) return;
+  }
+  start_storing_damage(dataset_id, file_id);
+}
+
+void ManagedDirectory::clear_damage(std::uint64_t dataset_id, std::uint64_t file_id) {
+  if (!damage_log_.has_file(file_id)) return;
+  damage_log_.remove_file(file_id);
+  start_storing_damage(dataset_id, file_id);
+}
+
+void ManagedDirectory::start_storing_damage(std::uint64_t dataset_id, std::uint64_t file_id) {
+  {
+    const MutexLock lock(mutex_);
+    if (!unstored_damage_file_ids_.insert(file_id).second) return;
+  }
+  commit_threads_.post([this, dataset_id, file_id](const std::stop_token&) {
+    const MutexLock directory_lock(directory_mutex_);
+    {
+      const MutexLock lock(mutex_);
+      unstored_damage_file_ids_.erase(file_id);
+    }
+    store_damage(dataset_id, file_id);
+  });
+}
+
+void ManagedDirectory::store_damage(std::uint64_t dataset_id, std::uint64_t file_id) {
+  if (!has_file(dataset_id, file_id) || !disk_.is_usable()) return;
+  const fs::path path = get_damage_path(dataset_id, file_id);
+  try {
+    const std::optional<pb::DamagedFile> damage = damage_log_.find_file(file_id);
+    damage ? io::write_file_atomically(path, damage->SerializeAsString(), io::kPrivateFileMode) : io::remove_file(path);
+  } catch (const IoError& error) {
+    spdlog::error("damage_not_stored error={}", quote_log_value(error.what()));
+  }
+}
+
+std::shared_ptr<io::File> ManagedDirectory::open_listed_file(const fs::path& path) const {
+  try {
+    return io::File::open_for_reading(path);
+  } catch (const io::ResourceLimitError&) {
+    throw;
+  } catch (const io::DiskFailedError& error) {
+    disk_.handle_device_error(io::IoDirection::kRead, error.what());
+    if (!disk_.is_usable()) throw;
+    throw CorruptionError("{}", error.what());
+  } catch (const IoError& error) {
+    throw CorruptionError("{}", error.what());
+  }
+}
+
 std::shared_ptr<io::File> ManagedDirectory::open_data(std::uint64_t dataset_id, std::uint64_t file_id,
                                                       std::uint64_t expected_size) const {
   const fs::path path = get_data_path(dataset_id, file_id);
@@ -135,7 +229,7 @@ std::shared_ptr<io::File> ManagedDirectory::open_data(std::uint64_t dataset_id, 
       throw IoError("{} is missing or incomplete", path.string());
     }
   }
-  std::shared_ptr<io::File> file = io::File::open_for_reading(path);
+  std::shared_ptr<io::File> file = open_listed_file(path);
   if (const std::uint64_t size = file->get_status().size; size != expected_size) {
     throw CorruptionError("{} has size={}, expected {}", path.string(), size, expected_size);
   }
@@ -143,7 +237,7 @@ std::shared_ptr<io::File> ManagedDirectory::open_data(std::uint64_t dataset_id, 
 }
 
 std::shared_ptr<io::File> ManagedDirectory::open_checksums(std::uint64_t dataset_id, std::uint64_t file_id) const {
-  return io::File::open_for_reading(get_checksum_path(dataset_id, file_id));
+  return open_listed_file(get_checksum_path(dataset_id, file_id));
 }
 
 void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_id,
@@ -191,9 +285,12 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
     std::rethrow_exception(sync_error);
   }
   refuse_deleted_dataset(dataset_id);
+  if (damage_log_.has_file(file_id)) {
+    damage_log_.remove_file(file_id);
+    store_damage(dataset_id, file_id);
+  }
   const MutexLock lock(mutex_);
   datasets_[dataset_id].commit_times[file_id] = Clock::now();
-  damage_log_.remove_file(file_id);
   changed_dataset_ids_.insert(dataset_id);
 }
 
@@ -239,9 +336,12 @@ bool ManagedDirectory::has_file(std::uint64_t dataset_id, std::uint64_t file_id)
   return datasets_.contains(dataset_id) && datasets_.at(dataset_id).commit_times.contains(file_id);
 }
 
-void ManagedDirectory::remove_entries(std::uint64_t dataset_id, std::uint64_t file_id) const {
+void ManagedDirectory::remove_entries(std::uint64_t dataset_id, std::uint64_t file_id) {
+  const bool is_damaged = damage_log_.has_file(file_id);
+  damage_log_.remove_file(file_id);
   io::remove_file(get_checksum_path(dataset_id, file_id));
   io::remove_file(get_data_path(dataset_id, file_id));
+  if (is_damaged) io::remove_file(get_damage_path(dataset_id, file_id));
 }
 
 void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_token& stop) {
@@ -280,6 +380,10 @@ fs::path ManagedDirectory::get_data_path(std::uint64_t dataset_id, std::uint64_t
 
 fs::path ManagedDirectory::get_checksum_path(std::uint64_t dataset_id, std::uint64_t file_id) const {
   return get_data_path(dataset_id, file_id).replace_extension(".crc");
+}
+
+fs::path ManagedDirectory::get_damage_path(std::uint64_t dataset_id, std::uint64_t file_id) const {
+  return get_data_path(dataset_id, file_id).replace_extension(".bad");
 }
 
 }  // namespace pipesort::storage

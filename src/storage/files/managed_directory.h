@@ -21,8 +21,8 @@ class ManagedDirectory {
   // Calls scan() if the disk is usable. An error marks the disk failed.
   explicit ManagedDirectory(io::Disk& disk);
 
-  // Replaces the list of files by those on the disk, and deletes temporary files. It leaves out a dataset whose
-  // directory cannot be read. The disk must not be in use. Blocks. Throws IoError.
+  // Replaces the list of files and their damage by those on the disk, and deletes temporary files. It leaves out a
+  // dataset whose directory cannot be read. The disk must not be in use. Blocks. Throws IoError.
   void scan();
 
   io::Disk& get_disk() const { return disk_; }
@@ -37,13 +37,21 @@ class ManagedDirectory {
   // Returns whether the dataset has been deleted since the process started.
   bool is_deleted(std::uint64_t dataset_id) const;
 
-  // Opens the records of a complete file. Throws IoError, and CorruptionError unless it has `expected_size` bytes.
+  // Returns whether the disk has the complete file, damaged or not.
+  bool contains_file(std::uint64_t dataset_id, std::uint64_t file_id) const;
+
+  // These open a complete file. They throw CorruptionError if it has vanished, cannot be opened on a working disk, or
+  // does not have `expected_size` bytes, and otherwise IoError.
   std::shared_ptr<io::File> open_data(std::uint64_t dataset_id, std::uint64_t file_id,
                                       std::uint64_t expected_size) const;
   std::shared_ptr<io::File> open_checksums(std::uint64_t dataset_id, std::uint64_t file_id) const;
 
   // Writing a file again removes it from the log.
   DamageLog& get_damage_log() { return damage_log_; }
+  // These change the log, and store the entry of a managed file beside it in the background. They do not block.
+  void record_damage(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t start = 0,
+                     std::uint64_t end = UINT64_MAX);
+  void clear_damage(std::uint64_t dataset_id, std::uint64_t file_id);
 
   // Durably turns two fully written anonymous files into a complete file, replacing an earlier copy. Blocks.
   // Throws RefusedError if the dataset has been deleted, IoError and CancelledError.
@@ -72,9 +80,13 @@ class ManagedDirectory {
 
   // Requires a known dataset.
   pb::StoredDataset describe_dataset(std::uint64_t dataset_id) const REQUIRES(mutex_);
-  Dataset scan_dataset(std::uint64_t dataset_id) const;
+  Dataset scan_dataset(std::uint64_t dataset_id, std::map<std::uint64_t, pb::DamagedFile>& damaged_files) const;
+  std::shared_ptr<io::File> open_listed_file(const std::filesystem::path& path) const;
+  void start_storing_damage(std::uint64_t dataset_id, std::uint64_t file_id);
+  // Writes or deletes the damage file, so that it equals the log's entry. Logs errors instead of throwing them.
+  void store_damage(std::uint64_t dataset_id, std::uint64_t file_id) REQUIRES(directory_mutex_);
   bool has_file(std::uint64_t dataset_id, std::uint64_t file_id) const;
-  void remove_entries(std::uint64_t dataset_id, std::uint64_t file_id) const REQUIRES(directory_mutex_);
+  void remove_entries(std::uint64_t dataset_id, std::uint64_t file_id) REQUIRES(directory_mutex_);
   // Deletes the selected files that were complete at `decision_time`. Requires a known dataset.
   void delete_files(std::uint64_t dataset_id, Clock::time_point decision_time,
                     const std::function<bool(std::uint64_t)>& is_selected) REQUIRES(directory_mutex_);
@@ -83,6 +95,7 @@ class ManagedDirectory {
   std::filesystem::path get_directory(std::uint64_t dataset_id) const;
   std::filesystem::path get_data_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
   std::filesystem::path get_checksum_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
+  std::filesystem::path get_damage_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
 
   io::Disk& disk_;
   // Orders changes of directory entries. It is held across system calls, and taken before mutex_.
@@ -95,6 +108,8 @@ class ManagedDirectory {
   std::set<std::uint64_t> deleted_dataset_ids_ GUARDED_BY(mutex_);
   std::set<std::uint64_t> changed_dataset_ids_ GUARDED_BY(mutex_);
   DamageLog damage_log_;
+  // The files for which a call of store_damage() is queued.
+  std::set<std::uint64_t> unstored_damage_file_ids_ GUARDED_BY(mutex_);
   ThreadPool commit_threads_{4};
 };
 

@@ -19,11 +19,12 @@ bool confirm_file(TaskRun& run, const pb::DataFile& file, bool reports_damage) {
   }
 }
 
-// Reads on after a bad block, so that the DamageLog learns of all of them.
+// Reads on after a bad block, so that the DamageLog learns of all of them. A file without any leaves the log.
 void scrub_file(TaskRun& run, storage::PartitionReader::Options options, pb::DataFile file,
                 const std::stop_token& stop) {
   const storage::StorageContext& context = run.get_context().storage;
-  const storage::DamageLog& damage = context.store->get_directory(file.replicas(0).disk_index()).get_damage_log();
+  storage::ManagedDirectory& directory = context.store->get_directory(file.replicas(0).disk_index());
+  bool is_intact = true;
   // Blocks are not whole records, so the file is read as one of single bytes.
   file.set_record_count(file.record_count() * std::exchange(options.record_size, 1));
   while (options.first_record < file.record_count()) {
@@ -35,9 +36,11 @@ void scrub_file(TaskRun& run, storage::PartitionReader::Options options, pb::Dat
       }
     } catch (const storage::BadReplicaError& error) {
       if (!error.is_damaged()) throw;
-      options.first_record = damage.find_range_end(file.id(), options.first_record);
+      options.first_record = directory.get_damage_log().find_range_end(file.id(), options.first_record);
+      is_intact = false;
     }
   }
+  if (is_intact) directory.clear_damage(options.dataset_id, file.id());
 }
 
 void scrub_files(TaskRun& run, const storage::PartitionReader::Options& options, const ConfirmedFiles& files,
