@@ -124,8 +124,14 @@ paths:
           in: query
           description: If the name refers to another dataset, nothing is removed. This makes a retry safe.
           schema: {$ref: "#/components/schemas/Id"}
+        - name: request_id
+          in: query
+          description: Random. A request that is sent again with it removes nothing, and gets the first one's result.
+          schema: {$ref: "#/components/schemas/Id"}
       responses:
-        "200": {$ref: "#/components/responses/Empty"}
+        "200":
+          description: The list is empty if the name refers to another dataset than dataset_id.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ExpireResult"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{name}/manifest:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]

@@ -28,7 +28,7 @@ Command Context::add_client_command(Command parent, const std::string& name, con
 }
 
 std::stop_token Context::get_stop_token() {
-  if (!interrupt_handler_) interrupt_handler_.emplace();
+  if (!interrupt_handler_) interrupt_handler_.emplace([this] { return report_forced_exit(); });
   return interrupt_handler_->get_stop_token();
 }
 
@@ -65,10 +65,21 @@ void Context::print_result(const google::protobuf::Message& message, const std::
   print_result(json_ ? format_json(message) : "", text);
 }
 
-void Context::print_error(int exit_code, const std::string& message) const {
+void Context::print_error(int exit_code, const std::string& message) {
   std::cerr << "pipesort: error: " << message << '\n';
-  if (!json_ || has_printed_result_) return;
-  std::cout << format_json(Json{{"error", {{"code", exit_code}, {"message", message}}}}) << '\n';
+  print_error_document(exit_code, message);
+}
+
+void Context::print_error_document(int exit_code, const std::string& message) {
+  if (!json_ || has_printed_result_.exchange(true)) return;
+  std::cout << format_json(Json{{"error", {{"code", exit_code}, {"message", message}}}}) << '\n' << std::flush;
+}
+
+// It leaves stderr alone, because the command may be blocked in a write to it.
+ErrorCode Context::report_forced_exit() {
+  if (!is_job_pending_) return ErrorCode::kCancelled;
+  print_error_document(static_cast<int>(ErrorCode::kUnavailable), "interrupted; the job may be running");
+  return ErrorCode::kUnavailable;
 }
 
 }  // namespace pipesort::cli

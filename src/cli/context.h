@@ -2,6 +2,7 @@
 
 #include <google/protobuf/message.h>
 
+#include <atomic>
 #include <optional>
 #include <string>
 
@@ -25,6 +26,8 @@ class Context {
 
   // The token is stopped by SIGINT and SIGTERM. The first call must precede the start of any thread.
   std::stop_token get_stop_token();
+  // From here on, an exit that a second signal forces has the code of an unknown outcome.
+  void mark_job_pending() { is_job_pending_ = true; }
   const client::ClientConfig& get_config();
   client::ApiClient& get_api();
   // Returns a transport for connections to the workers.
@@ -38,13 +41,18 @@ class Context {
   void print_result(const google::protobuf::Message& message, const std::string& text);
 
   // Prints the error on stderr, and with --json on stdout too unless a result is already there.
-  void print_error(int exit_code, const std::string& message) const;
+  void print_error(int exit_code, const std::string& message);
 
  private:
+  ErrorCode report_forced_exit();
+  void print_error_document(int exit_code, const std::string& message);
+
   std::string cluster_path_;
   bool json_ = false;
   bool quiet_ = false;
-  bool has_printed_result_ = false;
+  // These two are also read by the thread of interrupt_handler_.
+  std::atomic<bool> has_printed_result_ = false;
+  std::atomic<bool> is_job_pending_ = false;
   std::optional<InterruptHandler> interrupt_handler_;
   std::optional<client::ClientConfig> config_;
   std::optional<client::ApiClient> api_;

@@ -25,8 +25,10 @@ FileDescriptor redirect_interrupt_signals() {
 
 }  // namespace
 
-InterruptHandler::InterruptHandler()
-    : signals_(redirect_interrupt_signals()), shutdown_event_(::eventfd(0, EFD_CLOEXEC)) {
+InterruptHandler::InterruptHandler(std::function<ErrorCode()> on_forced_exit)
+    : on_forced_exit_(std::move(on_forced_exit)),
+      signals_(redirect_interrupt_signals()),
+      shutdown_event_(::eventfd(0, EFD_CLOEXEC)) {
   if (!signals_ || !shutdown_event_) throw IoError("cannot watch for signals: {}", describe_errno());
   thread_ = std::jthread([this] { watch_signals(); });
 }
@@ -43,7 +45,7 @@ void InterruptHandler::watch_signals() {
   signalfd_siginfo signal{};
   if (wait_for_shutdown(-1) || ::read(signals_.get(), &signal, sizeof signal) < 0) return;
   stop_source_.request_stop();
-  if (!wait_for_shutdown(kGracePeriodMs)) ::_exit(static_cast<int>(ErrorCode::kCancelled));
+  if (!wait_for_shutdown(kGracePeriodMs)) ::_exit(static_cast<int>(on_forced_exit_()));
 }
 
 }  // namespace pipesort::cli

@@ -21,11 +21,25 @@ bool may_succeed(const pb::JobStatus& status) {
   return !client::is_job_finished(status) || status.state() == pb::JobStatus::succeeded;
 }
 
+std::string format_job_hint(const std::string& job_id) {
+  return fmt::format("job {0} may be running; use 'pipesort wait {0}' or 'pipesort cancel {0}'", job_id);
+}
+
+// A job that takes effect must not end with the exit code of a failure.
+void print_job_result(Context& context, const pb::JobStatus& status, const std::string& text) {
+  try {
+    context.print_result(status, text);
+  } catch (const IoError& error) {
+    if (!may_succeed(status)) throw;
+    throw UnavailableError("{}; job {} has state={}", error.what(), status.job_id(),
+                           pb::JobStatus::State_Name(status.state()));
+  }
+}
+
 // Returns call(), whose failure to get an answer says nothing about the job.
 template <typename Call>
 pb::JobStatus call_with_job_hint(const std::string& job_id, const Call& call) {
-  const std::string hint =
-      fmt::format("job {0} may be running; use 'pipesort wait {0}' or 'pipesort cancel {0}'", job_id);
+  const std::string hint = format_job_hint(job_id);
   try {
     return call();
   } catch (const UnavailableError& error) {
@@ -33,6 +47,14 @@ pb::JobStatus call_with_job_hint(const std::string& job_id, const Call& call) {
   } catch (const CancelledError&) {
     throw UnavailableError("interrupted; {}", hint);
   }
+}
+
+pb::JobStatus upload_with_progress(Context& context, client::UploadOptions options) {
+  ProgressLine progress(context.is_quiet());
+  options.on_progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
+    progress.show_transfer("upload", done_bytes, total_bytes);
+  };
+  return client::upload_dataset(context.get_api(), context.get_transport(), options, context.get_stop_token());
 }
 
 }  // namespace
@@ -68,14 +90,15 @@ pb::JobRequest prepare_submission(pb::JobRequest request) {
 
 void run_job(Context& context, const JobArguments& arguments) {
   const pb::JobRequest request = prepare_submission(arguments.request);
+  context.mark_job_pending();
   for (bool has_attached = false;; has_attached = true) {
     const pb::JobStatus status = call_with_job_hint(
         request.job_id(), [&] { return context.get_api().submit_job(request, context.get_stop_token()); });
-    const bool is_repeated = status.request().submission_id() != request.submission_id();
+    const bool is_repeated = !client::is_submitted_with(status, request);
     const bool was_finished = client::is_job_finished(status);
     if (is_repeated && was_finished && has_attached) return report_job(context, status);
     if (is_repeated && was_finished) ProgressLine(context.is_quiet()).print_notice(format_finished_job_notice(status));
-    if (arguments.detach && may_succeed(status)) return context.print_result(status, status.job_id() + "\n");
+    if (arguments.detach && may_succeed(status)) return print_job_result(context, status, status.job_id() + "\n");
     const pb::JobStatus final_status = follow_job(context, status);
     // The input of a job that was running already may have changed since. The next submission checks that.
     const bool needs_check = is_repeated && !was_finished && final_status.state() == pb::JobStatus::succeeded;
@@ -83,8 +106,22 @@ void run_job(Context& context, const JobArguments& arguments) {
   }
 }
 
+void run_put_job(Context& context, client::UploadOptions options) {
+  options.request = prepare_submission(options.request);
+  context.mark_job_pending();
+  pb::JobStatus status = upload_with_progress(context, options);
+  try {
+    status = follow_job(context, status);
+  } catch (const UnavailableError&) {
+    if (!context.get_stop_token().stop_requested() || !client::is_submitted_with(status, options.request)) throw;
+    status = call_with_job_hint(status.job_id(), [&] { return context.get_api().cancel_job(status.job_id()); });
+  }
+  report_job(context, status);
+}
+
 pb::JobStatus follow_job(Context& context, const pb::JobStatus& initial_status) {
   ProgressLine progress(context.is_quiet());
+  context.mark_job_pending();
   int printed_event_count = 0;
   const auto show_status = [&](const pb::JobStatus& status) {
     for (; printed_event_count < status.events_size(); ++printed_event_count) {
@@ -98,14 +135,21 @@ pb::JobStatus follow_job(Context& context, const pb::JobStatus& initial_status) 
   show_status(initial_status);
   if (client::is_job_finished(initial_status)) return initial_status;
   pb::JobStatus final_status = call_with_job_hint(initial_status.job_id(), [&] {
-    return context.get_api().wait_for_job(initial_status.job_id(), show_status, context.get_stop_token());
+    try {
+      return context.get_api().wait_for_job(initial_status.job_id(), show_status, context.get_stop_token());
+    } catch (const CancelledError&) {
+      throw;
+    } catch (const Error& error) {
+      // A revoked token, or a job that the coordinator has forgotten, says nothing about the outcome.
+      throw UnavailableError("{}", error.what());
+    }
   });
   show_status(final_status);
   return final_status;
 }
 
 void report_job(Context& context, const pb::JobStatus& status) {
-  context.print_result(status, format_job_result(status));
+  print_job_result(context, status, format_job_result(status));
   if (status.state() == pb::JobStatus::cancelled) throw CancelledError("job {} was cancelled", status.job_id());
   if (status.state() == pb::JobStatus::failed) {
     throw Error(get_failure_code(status.error()), "job {} failed: {}{}", status.job_id(), status.error().message(),

@@ -4,6 +4,7 @@
 
 #include "cli/argument_parsers.h"
 #include "cli/context.h"
+#include "client/upload.h"
 
 namespace pipesort::cli {
 
@@ -25,6 +26,10 @@ pb::JobRequest prepare_submission(pb::JobRequest request);
 
 // Submits the job, waits for it unless it is detached, and reports its status.
 void run_job(Context& context, const JobArguments& arguments);
+
+// Uploads the records, waits for the job, and reports its status. An interrupt cancels a job that this call has
+// submitted.
+void run_put_job(Context& context, client::UploadOptions options);
 
 // Returns the final status of the job, showing its progress and events. An interrupt leaves the job running, and throws
 // UnavailableError.

@@ -97,11 +97,14 @@ pb::DatasetLayout ApiClient::get_layout(const std::string& name, const std::stop
   return fetch_message<pb::DatasetLayout>(*connection_, {"GET", get_dataset_path(name) + "/layout"}, stop);
 }
 
-void ApiClient::remove_dataset(const std::string& name, std::uint64_t dataset_id, const std::stop_token& stop) {
-  connection_->send({"DELETE", fmt::format("{}?dataset_id={}", get_dataset_path(name), format_id(dataset_id))}, stop);
+bool ApiClient::remove_dataset(const std::string& name, std::uint64_t dataset_id, const std::stop_token& stop) {
+  const std::string path = fmt::format("{}?dataset_id={}&request_id={}", get_dataset_path(name), format_id(dataset_id),
+                                       format_id(generate_random_id()));
+  return !fetch_message<pb::ExpireResult>(*connection_, {"DELETE", path}, stop).removed().empty();
 }
 
-pb::ExpireResult ApiClient::expire_datasets(const pb::ExpireRequest& request, const std::stop_token& stop) {
+pb::ExpireResult ApiClient::expire_datasets(pb::ExpireRequest request, const std::stop_token& stop) {
+  request.set_request_id(generate_random_id());
   return fetch_message<pb::ExpireResult>(*connection_, {"POST", "/v1/expire", format_json(request)}, stop);
 }
 

@@ -54,9 +54,9 @@ class ApiClient {
   pb::DatasetList list_checked_datasets(const std::stop_token& stop = {});
   pb::DatasetList find_importing_datasets(const pb::ImportedFile& file, const std::stop_token& stop = {});
   pb::DatasetLayout get_layout(const std::string& name, const std::stop_token& stop = {});
-  // A retry cannot remove a dataset that took the name after the one with `dataset_id`.
-  void remove_dataset(const std::string& name, std::uint64_t dataset_id, const std::stop_token& stop = {});
-  pb::ExpireResult expire_datasets(const pb::ExpireRequest& request, const std::stop_token& stop = {});
+  // Returns false if the dataset with `dataset_id` had lost the name before. The result is right after a lost response.
+  bool remove_dataset(const std::string& name, std::uint64_t dataset_id, const std::stop_token& stop = {});
+  pb::ExpireResult expire_datasets(pb::ExpireRequest request, const std::stop_token& stop = {});
 
   pb::ReadLease acquire_lease(const std::string& name, const std::stop_token& stop = {});
   // The result has a manifest only if `update` asks for it.

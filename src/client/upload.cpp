@@ -241,16 +241,24 @@ class Uploader {
   std::uint64_t unfinished_bytes_ GUARDED_BY(mutex_) = 0;
 };
 
+// Returns a request without files.
+pb::PutCommitRequest make_commit_request(record::Tally tally) {
+  pb::PutCommitRequest commit;
+  commit.set_source_fingerprint(std::exchange(tally.ordinal_hash, 0));
+  *commit.mutable_tally() = tally.to_message();
+  return commit;
+}
+
 // Reads all of `inputs`.
-std::uint64_t compute_source_fingerprint(const std::vector<record::InputSource>& inputs, std::size_t record_size,
-                                         const std::stop_token& stop) {
+record::Tally compute_source_tally(const std::vector<record::InputSource>& inputs, std::size_t record_size,
+                                   const std::stop_token& stop) {
   record::InputReader reader(inputs);
   std::vector<std::byte> block(divide_rounding_up(kMiB, record_size) * record_size);
   record::Tally tally;
   while (const std::size_t size = reader.read(block, stop)) {
     tally.add_consecutive(Bytes(block).first(size), record_size, tally.record_count);
   }
-  return tally.ordinal_hash;
+  return tally;
 }
 
 // Returns an earlier job's success only if it has uploaded the same records.
@@ -259,10 +267,15 @@ pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const std::vect
   // A stream that has been read for the comparison cannot be uploaded, so under retry_failed it counts as changed.
   if (request.retry_failed() && !get_total_size(inputs))
     request.mutable_put()->set_source_fingerprint(generate_random_id());
-  pb::JobStatus status = api.submit_job(request, stop);
-  if (status.state() != pb::JobStatus::succeeded) return status;
-  request.mutable_put()->set_source_fingerprint(compute_source_fingerprint(inputs, request.put().record_size(), stop));
-  return api.submit_job(request, stop);
+  try {
+    pb::JobStatus status = api.submit_job(request, stop);
+    if (status.state() != pb::JobStatus::succeeded) return status;
+    const record::Tally tally = compute_source_tally(inputs, request.put().record_size(), stop);
+    request.mutable_put()->set_source_fingerprint(tally.ordinal_hash);
+    return api.submit_job(request, stop);
+  } catch (const CancelledError&) {
+    throw UnavailableError("interrupted before the outcome of job {} was known", request.job_id());
+  }
 }
 
 // The paths identify a repeated request, whose size is limited. A checksum stands for those that do not fit.
@@ -280,16 +293,24 @@ void add_source_paths(const std::vector<std::string>& paths, pb::PutRequest& req
     request.add_source_paths(fmt::format("path_count={} crc32={:08x}", paths.size(), crc));
 }
 
-// The upload's own error matters more than a failure to cancel, after which the job ends by its timeout.
-void try_cancel_job(ApiClient& api, const std::string& job_id) {
+// Ends the part that the client of `request` has in `job`, and returns the job's latest known status. A job that
+// another client has submitted or completed continues. The upload's own error matters more than a failure to cancel,
+// after which the job ends by its timeout.
+pb::JobStatus abandon_upload(ApiClient& api, const pb::JobRequest& request, pb::JobStatus job) {
   try {
-    api.cancel_job(job_id);
+    job = api.get_job(job.job_id());
+    if (is_submitted_with(job, request) && !job.is_upload_complete()) job = api.cancel_job(job.job_id());
   } catch (const Error& error) {
-    spdlog::warn("put_not_cancelled job_id={} error={}", quote_log_value(job_id), quote_log_value(error.what()));
+    spdlog::warn("put_not_cancelled job_id={} error={}", quote_log_value(job.job_id()), quote_log_value(error.what()));
   }
+  return job;
 }
 
 }  // namespace
+
+bool is_submitted_with(const pb::JobStatus& job, const pb::JobRequest& request) {
+  return job.request().submission_id() == request.submission_id();
+}
 
 pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const UploadOptions& options,
                              const std::stop_token& stop) {
@@ -305,37 +326,51 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
   add_source_paths(options.paths, *request.mutable_put());
   pb::JobStatus status = submit_put(api, request, listing.inputs, stop);
   if (is_job_finished(status)) return status;
-
-  pb::PutCommitRequest commit;
-  *commit.mutable_skipped() = listing.skipped;
-  try {
+  // The coordinator compares the request with that of the client that has completed the upload.
+  const auto commit_without_upload = [&] {
+    const record::Tally tally = compute_source_tally(listing.inputs, layout.record_size, stop);
+    return api.commit_put(status.job_id(), make_commit_request(tally), stop);
+  };
+  const auto upload_records = [&] {
     Transfer transfer(transport, layout.record_size, options.on_progress);
     transfer.set_total_bytes(request.put().expected_bytes());
+    std::vector<pb::DataFile> files;
     const auto upload = [&](const std::stop_token& upload_stop) {
-      for (pb::DataFile& file :
-           Uploader(api, transfer, status.job_id(), listing, layout, expectation).upload(upload_stop)) {
-        *commit.add_files() = std::move(file);
-      }
+      files = Uploader(api, transfer, status.job_id(), listing, layout, expectation).upload(upload_stop);
     };
     const auto keep_alive = [&](const std::stop_token& call_stop) {
       api.allocate_put_files(status.job_id(), {}, call_stop);
     };
     run_with_keep_alive(upload, kKeepAliveInterval, keep_alive, stop);
-    record::Tally tally = transfer.get_tally();
-    commit.set_source_fingerprint(std::exchange(tally.ordinal_hash, 0));
-    *commit.mutable_tally() = tally.to_message();
-  } catch (const Error&) {
-    try_cancel_job(api, status.job_id());
-    throw;
-  }
-  status = api.commit_put(status.job_id(), commit, stop);
-  if (status.request().submission_id() == request.submission_id()) return status;
+    pb::PutCommitRequest commit = make_commit_request(transfer.get_tally());
+    for (pb::DataFile& file : files) *commit.add_files() = std::move(file);
+    *commit.mutable_skipped() = listing.skipped;
+    return commit;
+  };
 
-  // The job's first client may have committed other records.
-  request.set_job_id(api.wait_for_job(status.job_id(), {}, stop).job_id());
-  request.clear_retry_failed();
-  request.mutable_put()->set_source_fingerprint(commit.source_fingerprint());
-  return api.submit_job(request, stop);
+  std::optional<pb::PutCommitRequest> commit;
+  try {
+    if (!status.is_upload_complete()) commit = upload_records();
+  } catch (const Error&) {
+    status = abandon_upload(api, request, status);
+    // The workers cancel the writes of a job that has ended, so the job's own error is the cause.
+    if (status.state() == pb::JobStatus::failed) return status;
+    if (status.state() == pb::JobStatus::cancelled) throw;
+    if (stop.stop_requested()) throw UnavailableError("interrupted; job {} was not cancelled", status.job_id());
+    if (!status.is_upload_complete()) throw;
+    if (!get_total_size(listing.inputs)) {
+      throw UnavailableError(
+          "another client has completed the upload of job {}; repeat the command to compare its records",
+          status.job_id());
+    }
+  }
+  try {
+    return commit ? api.commit_put(status.job_id(), *commit, stop) : commit_without_upload();
+  } catch (const CancelledError&) {
+    if (!stop.stop_requested()) throw;
+    if (is_submitted_with(status, request) && commit && api.cancel_job(status.job_id()).has_error()) throw;
+    throw UnavailableError("interrupted before job {} had confirmed the records", status.job_id());
+  }
 }
 
 }  // namespace pipesort::client

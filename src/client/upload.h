@@ -32,9 +32,14 @@ struct UploadOptions {
   std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)> on_progress;
 };
 
+// Returns whether `request` has created `job`, instead of attaching to it.
+bool is_submitted_with(const pb::JobStatus& job, const pb::JobRequest& request);
+
 // Submits a put job, writes the records to the workers, asks for the commit, and returns the job's latest status; the
 // caller waits for the job to end. Throws InvalidInputError before submitting for what the paths, the sizes and the
-// first bytes of the files show. After any later error, it cancels the job and rethrows.
+// first bytes of the files show. After any later error, it cancels the job unless another client has submitted it or
+// completed its upload. Throws RefusedError if that client had other records, and UnavailableError if the job may still
+// publish these.
 pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const UploadOptions& options,
                              const std::stop_token& stop);
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.busy_queue import end_blocking_job, start_blocking_job, start_idle_cluster
 from harness.program import EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED, run_pipesort
 from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records
 
@@ -21,16 +22,10 @@ def make_merge_arguments(index):
 @pytest.fixture
 def busy_cluster(start_cluster):
     """Has the history and the feeds. Sorts and exports are queued until end_blocking_job() is called."""
-    cluster = start_cluster(nodes=2, disks=1, disk_bandwidth="500MB/s")
+    cluster = start_idle_cluster(start_cluster)
     create_history(cluster)
-    cluster.throttle_workers("2MB/s")
-    cluster.run("generate", "blocker", "--records", 5_000_000, "--replicas", 1, "--job-id", "blocker", "--detach")
+    start_blocking_job(cluster)
     return cluster
-
-
-def end_blocking_job(cluster):
-    cluster.run("cancel", "blocker")
-    cluster.throttle_workers("500MB/s")
 
 
 def test_concurrent_merges_keep_every_feed(busy_cluster):

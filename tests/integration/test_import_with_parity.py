@@ -5,7 +5,7 @@ from pathlib import Path
 from random import Random
 
 import pytest
-from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT
+from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
 
@@ -190,11 +190,14 @@ def test_repeated_import_ignores_lost_files_and_workers_but_not_corrections(clus
     job_id = cluster.run_json(*IMPORT)["job_id"]
     paths[0].unlink()
     cluster.kill_workers_and_wait(2)
+    assert "are gone" in cluster.run(*IMPORT, expected_exit_code=EXIT_REFUSED).stderr
+    paths[1].unlink()
     assert cluster.run_json(*IMPORT)["job_id"] == job_id
     cluster.run("sort", "input", "output")
     assert_same_records(cluster.get_bytes("output"), sort_records(2 * records))
 
     cluster.start()
-    paths[0].write_bytes(records[:500])
+    for path in paths:
+        path.write_bytes(records[:500])
     assert cluster.run_json(*IMPORT)["job_id"] != job_id
     assert cluster.get_bytes("input") == read_files(paths)

@@ -100,12 +100,15 @@ void add_rm_command(Context& context, Command root) {
   const auto name = std::make_shared<std::string>();
   command.add_string("NAME", "", "Dataset to remove", *name).require();
   command.set_action([&context, name] {
-    const pb::DatasetList list = context.get_api().list_datasets();
-    const auto dataset = std::ranges::find(list.datasets(), *name, &pb::DatasetStatus::name);
-    const bool is_listed = dataset != list.datasets().end();
-    // No dataset has the ID 0. That request only tells a missing dataset from one that the token's limits hide.
-    context.get_api().remove_dataset(*name, is_listed ? dataset->dataset_id() : 0);
-    if (!is_listed) throw NotFoundError("dataset {:?} does not exist", *name);
+    // A job may replace the dataset between the two requests.
+    for (bool is_removed = false; !is_removed;) {
+      const pb::DatasetList list = context.get_api().list_datasets();
+      const auto dataset = std::ranges::find(list.datasets(), *name, &pb::DatasetStatus::name);
+      const bool is_listed = dataset != list.datasets().end();
+      // No dataset has the ID 0. That request only tells a missing dataset from one that the token's limits hide.
+      is_removed = context.get_api().remove_dataset(*name, is_listed ? dataset->dataset_id() : 0);
+      if (!is_listed) throw NotFoundError("dataset {:?} does not exist", *name);
+    }
     context.print_result(format_json(Json{{"removed", Json::array({*name})}}), "");
   });
 }

@@ -1,7 +1,6 @@
 #include "cli/commands/commands.h"
 #include "cli/input_options.h"
 #include "cli/job_runner.h"
-#include "cli/progress_line.h"
 #include "client/upload.h"
 #include "record/generator.h"
 #include "record/sort_key.h"
@@ -43,15 +42,6 @@ void add_generate_command(Context& context, Command root) {
                      [&request](const std::string& value) { request.set_seed(parse_count(value)); });
 }
 
-pb::JobStatus upload_with_progress(Context& context, client::UploadOptions options) {
-  options.request = prepare_submission(options.request);
-  ProgressLine progress(context.is_quiet());
-  options.on_progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
-    progress.show_transfer("upload", done_bytes, total_bytes);
-  };
-  return client::upload_dataset(context.get_api(), context.get_transport(), options, context.get_stop_token());
-}
-
 void add_put_command(Context& context, Command root) {
   const Command command = context.add_client_command(
       root, "put", "Upload files, spread evenly over nodes and disks",
@@ -63,8 +53,7 @@ void add_put_command(Context& context, Command root) {
   command.add_option("--expect-records", "N", kExpectRecordsHelp, options->expected_record_count, parse_count);
   command.add_option("--expect-files", "N", kExpectFilesHelp, options->expected_file_count, parse_count);
   add_job_options(command, options->request);
-  command.set_action(
-      [&context, options] { report_job(context, follow_job(context, upload_with_progress(context, *options))); });
+  command.set_action([&context, options] { run_put_job(context, *options); });
 }
 
 void add_import_command(Context& context, Command root) {

@@ -30,6 +30,10 @@ class JobContext {
   virtual ~JobContext() = default;
 
   virtual const std::string& get_job_id() const = 0;
+  // The ID in the request, which all attempts of the job share.
+  virtual const std::string& get_requested_job_id() const = 0;
+  // The job ID of the latest remembered attempt that had succeeded before this one, or an empty string.
+  virtual std::string get_succeeded_attempt_id() const = 0;
   virtual const CoordinatorOptions& get_options() const = 0;
   // The job clock, for timeouts. It is monotonic, and stands still while the coordinator is blocked.
   virtual double get_seconds() const = 0;
@@ -38,8 +42,8 @@ class JobContext {
   // All known workers, live or not. References stay valid until the job's current method or callback returns.
   virtual const WorkerMap& get_workers() const = 0;
 
-  // Returns a dataset that the request names as input. It was resolved and pinned at submission, so the constructor may
-  // call this.
+  // Returns a dataset that the request names as input. It is pinned before the job is constructed, so the constructor
+  // may call this.
   virtual ManifestPointer get_input(const std::string& name) const = 0;
   // Returns the dataset that publish() would replace now, or null.
   virtual ManifestPointer find_replaced_dataset() const = 0;

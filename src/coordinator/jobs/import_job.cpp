@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/jobs/copied_sources.h"
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/import_layout.h"
 #include "coordinator/jobs/import_listing.h"
@@ -64,10 +65,7 @@ class ImportJob final : public Job {
     validate_sources(sources_, listings.size());
     manifest_ = lay_out_import(request_, sources_, listings.size(), context_.get_workers(),
                                [this] { return context_.generate_id(); });
-    for (const auto& [worker, outcome] : outcomes) {
-      (*manifest_.mutable_header()->mutable_source_fingerprints())[worker] =
-          (request_.parity() ? find_latest_change_time : compute_listing_fingerprint)(outcome.report.dataset_result());
-    }
+    record_sources(outcomes);
     record_count_ = manifest_.header().tally().record_count();
     context_.add_event("files_listed", fmt::format("file_count={} record_count={}", sources_.size(), record_count_));
     if (request_.mode() != pb::ImportRequest::mirrored) return start_commit();
@@ -79,10 +77,26 @@ class ImportJob final : public Job {
     });
   }
 
+  // Stores what a repeated import compares its input with.
+  void record_sources(const TaskOutcomes& outcomes) {
+    if (request_.parity()) {
+      set_source_files(request_, outcomes, context_.get_workers(), manifest_);
+      const ManifestPointer replaced = context_.find_replaced_dataset();
+      if (replaced && replaced->header().requested_job_id() == context_.get_requested_job_id()) {
+        refuse_partial_delivery(request_, *replaced, manifest_);
+      }
+      return;
+    }
+    for (const auto& [worker, outcome] : outcomes) {
+      (*manifest_.mutable_header()->mutable_source_fingerprints())[worker] =
+          compute_listing_fingerprint(outcome.report.dataset_result());
+    }
+  }
+
   void start_commit() {
     if (request_.parity()) {
       manifest_.mutable_header()->MergeFrom(protection_);
-      return ingest_.start(std::exchange(manifest_, {}).header(), std::move(sources_));
+      return ingest_.start(std::exchange(manifest_, {}), std::move(sources_));
     }
     sources_ = {};
     pre_commit_.start(std::move(manifest_),

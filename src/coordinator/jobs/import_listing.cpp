@@ -67,10 +67,4 @@ std::uint64_t compute_listing_fingerprint(const pb::DatasetTaskResult& result) {
   return fingerprint;
 }
 
-std::uint64_t find_latest_change_time(const pb::DatasetTaskResult& result) {
-  std::int64_t ctime_ns = 0;
-  for (const pb::ListedFile& listed : result.listed_files()) ctime_ns = std::max(ctime_ns, listed.file().ctime_ns());
-  return ctime_ns;
-}
-
 }  // namespace pipesort::coordinator

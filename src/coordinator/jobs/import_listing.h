@@ -13,8 +13,4 @@ void require_import_answers(const TaskOutcomes& outcomes);
 // Returns a value that changes if a file of the list task's result is added, removed or written. It is 0 for no files.
 std::uint64_t compute_listing_fingerprint(const pb::DatasetTaskResult& result);
 
-// Returns the latest ctime of those files in nanoseconds, or 0. It grows if a file is added or written, but not if one
-// is removed. An import with parity stores it instead of the fingerprint, because it does not need the files any more.
-std::uint64_t find_latest_change_time(const pb::DatasetTaskResult& result);
-
 }  // namespace pipesort::coordinator

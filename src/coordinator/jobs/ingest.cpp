@@ -37,7 +37,9 @@ bool contains_disk(const ReplicaPlacement& placement, const pb::Replica& disk) {
 
 }  // namespace
 
-void Ingest::start(const pb::DatasetHeader& header, std::vector<ImportSource> sources) {
+void Ingest::start(pb::Manifest manifest, std::vector<ImportSource> sources) {
+  source_files_.Swap(manifest.mutable_source_files());
+  const pb::DatasetHeader& header = manifest.header();
   header_ = header;
   header_.set_dataset_id(context_.get_output_dataset_id());
   header_.set_parity_unit_record_count(
@@ -216,7 +218,10 @@ void Ingest::commit() {
   pb::Manifest manifest = make_manifest();
   header_ = manifest.header();
   pre_commit_.start(std::move(manifest), [this](PreCommitResult result) {
-    if (result.lost_file_ids.empty()) return context_.publish(std::move(result.manifest));
+    if (result.lost_file_ids.empty()) {
+      result.manifest.mutable_source_files()->Swap(&source_files_);
+      return context_.publish(std::move(result.manifest));
+    }
     for (const std::uint64_t file_id : result.lost_file_ids) copies_[indexes_by_file_id_.at(file_id)].tally.reset();
     failure_ = result.loss_description;
     continue_copies();

@@ -14,8 +14,9 @@ class Ingest {
   explicit Ingest(JobContext& context)
       : context_(context), tasks_(context), encoding_(context), pre_commit_(context), retries_(context) {}
 
-  // `header` needs record_size, the record count and the protection. Throws InsufficientSpaceError.
-  void start(const pb::DatasetHeader& header, std::vector<ImportSource> sources);
+  // `manifest` needs source_files, and a header with record_size, the record count and the protection. Throws
+  // InsufficientSpaceError.
+  void start(pb::Manifest manifest, std::vector<ImportSource> sources);
 
   double get_progress() const { return encoding_.get_progress(); }
   // It has the checksum once all files are copied.
@@ -48,6 +49,7 @@ class Ingest {
   PreCommit pre_commit_;
   RetryBudget retries_;
   pb::DatasetHeader header_;
+  google::protobuf::RepeatedPtrField<pb::SourceFiles> source_files_;
   std::vector<ImportSource> sources_;
   std::vector<IngestFile> files_;
   std::vector<Copy> copies_;

@@ -8,7 +8,9 @@
 #include "coordinator/leader/drain_monitor.h"
 #include "coordinator/leader/expiry.h"
 #include "coordinator/leader/import_monitor.h"
+#include "coordinator/leader/job_identity.h"
 #include "coordinator/leader/job_queue.h"
+#include "coordinator/leader/removal_log.h"
 #include "coordinator/leader/repair_trigger.h"
 #include "coordinator/leader/slow_worker_prober.h"
 #include "coordinator/leader/worker_protocol.h"
@@ -75,6 +77,7 @@ struct Coordinator::State {
         cluster(term, entries),
         leases(term, cluster.membership, cluster.datasets,
                take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix)),
+        removals(term, take_catalog_entries<pb::RemovalRecord>(entries, kRemovalPrefix)),
         queue(cluster, entries),
         repair_trigger(cluster, queue) {}
 
@@ -91,6 +94,14 @@ struct Coordinator::State {
   void commit_with_deletions() {
     cluster.datasets.stage_unpinned_deletions();
     term.catalog.commit();
+  }
+
+  void commit_removal(std::uint64_t request_id, const std::string& subject, const pb::DatasetList& datasets) {
+    for (const pb::DatasetStatus& dataset : datasets.datasets()) cluster.datasets.stage_retirement(dataset.name());
+    removals.stage_result(request_id, subject, datasets);
+    commit_with_deletions();
+    queue.request_scheduling();
+    end_input();
   }
 
   // Jobs look up the workers of their plans without a check. Throws RefusedError.
@@ -117,6 +128,7 @@ struct Coordinator::State {
   TermState term;
   ClusterState cluster;
   LeaseTable leases;
+  RemovalLog removals;
   JobQueue queue;
   RepairTrigger repair_trigger;
   ImportMonitor import_monitor{cluster};
@@ -242,7 +254,11 @@ pb::PutAllocation Coordinator::allocate_put_files(const std::string& job_id, con
 
 pb::JobStatus Coordinator::commit_put(const std::string& job_id, const pb::PutCommitRequest& request) {
   state_->begin_input();
-  if (JobRunner* job = state_->find_put_job(job_id)) job->commit_put(request);
+  if (JobRunner* job = state_->find_put_job(job_id)) {
+    job->commit_put(request);
+  } else {
+    check_repeated_commit(*state_->cluster.history.find_record(job_id), request);
+  }
   state_->end_input();
   return get_job_status(job_id);
 }
@@ -278,23 +294,27 @@ pb::Manifest Coordinator::get_manifest(const std::string& name) const {
   return *state_->cluster.datasets.get_by_name(name)->get_manifest();
 }
 
-void Coordinator::remove_dataset(const std::string& name, std::optional<std::uint64_t> dataset_id) {
+pb::DatasetList Coordinator::remove_dataset(const std::string& name, std::optional<std::uint64_t> dataset_id,
+                                            std::uint64_t request_id) {
   state_->begin_input();
-  if (dataset_id && state_->cluster.datasets.get_by_name(name)->get_id() != *dataset_id) return;
-  state_->cluster.datasets.stage_retirement(name);
-  state_->commit_with_deletions();
+  if (const pb::DatasetList* result = state_->removals.find_result(request_id, name)) return *result;
+  pb::DatasetList removed;
+  if (dataset_id && state_->cluster.datasets.get_by_name(name)->get_id() != *dataset_id) return removed;
+  removed.add_datasets()->set_name(name);
+  state_->commit_removal(request_id, name, removed);
+  return removed;
 }
 
 pb::DatasetList Coordinator::expire_datasets(const std::string& prefix, double min_age_seconds,
-                                             std::uint32_t keep_count, bool dry_run) {
+                                             std::uint32_t keep_count, bool dry_run, std::uint64_t request_id) {
   state_->begin_input();
   if (!(min_age_seconds >= 0)) throw InvalidInputError("min_age_seconds={} is negative", min_age_seconds);
+  if (const pb::DatasetList* result = state_->removals.find_result(request_id, prefix)) return *result;
   const auto now_unix_ms = static_cast<double>(state_->term.environment.get_unix_ms());
   pb::DatasetList expired =
       select_expired_datasets(list_datasets(), prefix, now_unix_ms - min_age_seconds * 1000, keep_count);
   if (dry_run) return expired;
-  for (const pb::DatasetStatus& dataset : expired.datasets()) state_->cluster.datasets.stage_retirement(dataset.name());
-  state_->commit_with_deletions();
+  state_->commit_removal(request_id, prefix, expired);
   return expired;
 }
 

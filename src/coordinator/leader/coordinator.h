@@ -70,11 +70,13 @@ class Coordinator {
   pb::DatasetList find_importing_datasets(const pb::ImportedFile& file) const;
   pb::Manifest get_manifest(const std::string& name) const;
   // Frees the name at once. The files are deleted when no job or lease pins them. Does nothing if `dataset_id` is
-  // given and the name refers to another dataset.
-  void remove_dataset(const std::string& name, std::optional<std::uint64_t> dataset_id = std::nullopt);
+  // given and the name refers to another dataset. Returns the name if it was removed. A call that repeats a nonzero
+  // `request_id` removes nothing, and returns the first call's names, here and below.
+  pb::DatasetList remove_dataset(const std::string& name, std::optional<std::uint64_t> dataset_id = std::nullopt,
+                                 std::uint64_t request_id = 0);
   // Removes the datasets that select_expired_datasets() chooses. Returns them, and removes nothing if `dry_run`.
   pb::DatasetList expire_datasets(const std::string& prefix, double min_age_seconds, std::uint32_t keep_count,
-                                  bool dry_run);
+                                  bool dry_run, std::uint64_t request_id = 0);
 
   // Leases survive a failover. `client_name` is empty for an administrator.
   pb::ReadLease acquire_lease(const std::string& name, const std::string& client_name = "");

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "coordinator/leader/name_order.h"
+#include "coordinator/leader/job_identity.h"
 #include "coordinator/tasks/needed_workers.h"
 #include "util/attempt_id.h"
 #include "util/fingerprint.h"
@@ -14,24 +14,11 @@
 namespace pipesort::coordinator {
 namespace {
 
-// Leaves out the fields that do not affect the result, which a repeated request may change.
-std::uint64_t compute_argument_fingerprint(pb::JobRequest request) {
-  request.clear_job_id();
-  request.clear_priority();
-  request.clear_deadline_seconds();
-  request.clear_retry_failed();
-  request.clear_submission_id();
-  if (request.has_put()) request.mutable_put()->clear_source_fingerprint();
-  return compute_fingerprint(request.SerializeAsString());
+// Jobs that release 0.4.1 or an earlier one has finished have no end_sequence.
+std::pair<std::uint64_t, double> get_end_order(const pb::JobRecord& record) {
+  return {record.end_sequence(),
+          static_cast<double>(record.status().submitted_unix_ms()) / 1000 + record.status().elapsed_seconds()};
 }
-
-void check_arguments(const pb::JobRecord& earlier, const pb::JobRequest& request) {
-  if (earlier.argument_fingerprint() == compute_argument_fingerprint(request)) return;
-  throw RefusedError("job_id={} belongs to a {} job with other arguments", earlier.status().job_id(),
-                     earlier.status().kind());
-}
-
-std::string get_base_job_id(const pb::JobRequest& request) { return request.retry_failed() ? request.job_id() : ""; }
 
 bool has_running_job(const std::map<std::string, std::unique_ptr<JobRunner>>& jobs) {
   return std::ranges::any_of(jobs, [](const auto& entry) { return entry.second->is_running(); });
@@ -41,9 +28,12 @@ bool has_running_job(const std::map<std::string, std::unique_ptr<JobRunner>>& jo
 
 JobQueue::JobQueue(ClusterState& cluster, catalog::CatalogEntries& entries) : cluster_(cluster) {
   std::vector<pb::JobRecord> records = take_catalog_entries<pb::JobRecord>(entries, kJobPrefix);
-  std::ranges::sort(records, {}, &pb::JobRecord::sequence);
+  // The history is complete before the first unfinished job is restored.
+  std::ranges::sort(records, {}, [](const pb::JobRecord& record) {
+    return std::pair(!is_terminal_state(record.status().state()), get_end_order(record));
+  });
   for (pb::JobRecord& record : records) {
-    last_sequence_ = record.sequence();
+    last_sequence_ = std::max(last_sequence_, record.sequence());
     restore_job(std::move(record), entries);
   }
   for (const auto& [job_id, job] : jobs_) {
@@ -61,7 +51,8 @@ void JobQueue::restore_job(pb::JobRecord record, catalog::CatalogEntries& entrie
     cluster_.history.restore_job(std::move(record), std::move(entries[make_catalog_key(kJobDetailPrefix, job_id)]));
     return;
   }
-  JobRunner& job = *(jobs_[job_id] = std::make_unique<JobRunner>(cluster_, std::move(record), needs_scheduling_));
+  migrate_bindings(cluster_.datasets, cluster_.history, record);
+  JobRunner& job = *(jobs_[job_id] = create_runner(std::move(record)));
   job.add_event("coordinator_failover", "a new leader has taken over the job");
   const pb::JobRequest& request = job.get_request();
   if (job.get_output_dataset_id() != 0 && !request.has_put() && !request.has_sort()) {
@@ -69,61 +60,81 @@ void JobQueue::restore_job(pb::JobRecord record, catalog::CatalogEntries& entrie
   }
 }
 
+std::unique_ptr<JobRunner> JobQueue::create_runner(pb::JobRecord record) {
+  return std::make_unique<JobRunner>(cluster_, std::move(record), needs_scheduling_,
+                                     [this](const pb::JobRecord& ended) {
+                                       for (const auto& [job_id, job] : jobs_) {
+                                         if (!job->is_finished() && job->get_record().sequence() > ended.sequence())
+                                           job->stage_earlier_outcome(ended);
+                                       }
+                                     });
+}
+
+NameWriters JobQueue::list_writers() const {
+  NameWriters writers;
+  for (const JobRunner* job : list_by_sequence()) writers.add_job(job->get_record());
+  return writers;
+}
+
 void JobQueue::check_names(const pb::JobRequest& request) const {
-  const RequestNames names = get_request_names(request);
+  pb::JobRecord record;
+  *record.mutable_status()->mutable_request() = request;
+  check_and_bind_names(record);
+}
+
+void JobQueue::check_and_bind_names(pb::JobRecord& record) const {
+  const RequestNames names = get_request_names(record.status().request());
   for (const std::string& input : names.inputs) validate_name("dataset name", input);
   if (names.has_output) validate_name("dataset name", names.output);
-  for (const std::string& input : names.inputs) cluster_.datasets.get_by_name(input);
-  check_output_name(cluster_.datasets, names, get_base_job_id(request));
+  const NameWriters writers = list_writers();
+  bind_names(cluster_.datasets, record.status().request().has_put() ? NameWriters() : writers, record);
+  check_output_generation(cluster_.datasets, record);
   if (!names.has_output || names.replaces_output) return;
-  for (const auto& [job_id, job] : jobs_) {
-    // The client of a put may have died. It must not keep its own retry from taking the name.
-    if (!job->get_request().has_put() && get_request_names(job->get_request()).output == names.output) {
-      throw RefusedError("dataset {} is the output of the unfinished job {}", names.output, job_id);
-    }
+  if (const pb::JobRecord* writer = writers.find_awaited_job(names.output, names)) {
+    throw RefusedError("dataset {} is the output of the unfinished job {}", names.output, writer->status().job_id());
   }
 }
 
-std::map<std::uint32_t, const pb::JobRecord*> JobQueue::list_attempts(const pb::JobRequest& request) const {
-  std::map<std::uint32_t, const pb::JobRecord*> attempts;
-  const auto add_attempt = [&](const std::string& job_id) {
-    const std::optional<std::uint32_t> number = parse_attempt_number(job_id, request.job_id());
-    if (!number || (*number > 1 && !request.retry_failed())) return;
-    const JobRunner* job = find_job(job_id);
-    const pb::JobRecord* record = job != nullptr ? &job->get_record() : cluster_.history.find_record(job_id);
-    if (record != nullptr) attempts[*number] = record;
-  };
-  for (const std::string& job_id : cluster_.history.get_job_ids()) add_attempt(job_id);
-  for (const auto& entry : jobs_) add_attempt(entry.first);
+const pb::JobRecord* JobQueue::find_record(const std::string& job_id) const {
+  const JobRunner* job = find_job(job_id);
+  return job != nullptr ? &job->get_record() : cluster_.history.find_record(job_id);
+}
+
+std::vector<const pb::JobRecord*> JobQueue::list_attempts(const pb::JobRequest& request,
+                                                          const std::string& client_name) const {
+  std::vector<const pb::JobRecord*> attempts;
+  for (const std::string& job_id : cluster_.history.get_job_ids()) {
+    if (job_id.starts_with(request.job_id())) attempts.push_back(cluster_.history.find_record(job_id));
+  }
+  for (const JobRunner* job : list_by_sequence()) attempts.push_back(&job->get_record());
+  std::erase_if(attempts, [&](const pb::JobRecord* record) { return !is_repeated_job(*record, request, client_name); });
+  std::ranges::sort(attempts, {}, &pb::JobRecord::sequence);
   return attempts;
 }
 
-const pb::JobRecord* JobQueue::choose_attempt(const std::map<std::uint32_t, const pb::JobRecord*>& attempts,
-                                              const pb::JobRequest& request) {
-  const pb::JobRecord* succeeded = nullptr;
-  for (const auto& [number, record] : attempts) {
-    const pb::JobStatus& status = record->status();
-    const bool is_resent = request.submission_id() != 0 && status.request().submission_id() == request.submission_id();
-    if (is_resent || !is_terminal_state(status.state())) return record;
-    if (status.state() == pb::JobStatus::succeeded) {
-      succeeded = record;
-    } else if (!request.retry_failed()) {
-      return record;
-    } else if (status.request().has_export_()) {
-      // An export that fails removes the files of the earlier one, on some workers only later.
-      succeeded = nullptr;
-    }
-  }
-  if (succeeded == nullptr) return nullptr;
-  if (!request.retry_failed() || succeeded->status().kind() != get_job_kind(request))
-    check_arguments(*succeeded, request);
-  const std::optional<std::string> reason = result_checker_.find_outdated_reason(*succeeded, request);
-  if (!reason) return succeeded;
-  const std::string message =
-      fmt::format("job {} has succeeded, but is outdated: {}", succeeded->status().job_id(), *reason);
+bool JobQueue::is_result_current(const pb::JobRecord& succeeded, pb::JobRequest request) {
+  const std::string& job_id = succeeded.status().job_id();
+  if (!request.retry_failed() || succeeded.status().kind() != get_job_kind(request))
+    check_arguments(succeeded, request);
+  // Only the job's own arguments can show that it is outdated.
+  if (request.has_put() && !is_same_command(succeeded, request)) request.clear_put();
+  const std::optional<std::string> reason = result_checker_.find_outdated_reason(succeeded, request, list_writers());
+  if (!reason) return true;
+  const std::string message = fmt::format("job {} has succeeded, but is outdated: {}", job_id, *reason);
   if (!request.retry_failed()) throw RefusedError("{}; --retry-failed runs it again", message);
-  cluster_.term.record_event(succeeded->status().job_id(), "job_outdated", message);
-  return nullptr;
+  cluster_.term.record_event(job_id, "job_outdated", message);
+  return false;
+}
+
+std::string JobQueue::choose_attempt_id(const std::string& requested_job_id, const pb::JobRecord* last_attempt) const {
+  std::uint32_t number =
+      last_attempt == nullptr ? 0 : parse_attempt_number(last_attempt->status().job_id(), requested_job_id).value_or(0);
+  while (number < UINT32_MAX) {
+    std::string job_id = make_attempt_id(requested_job_id, ++number);
+    validate_name("job_id", job_id);
+    if (find_record(job_id) == nullptr) return job_id;
+  }
+  throw RefusedError("job_id={} has no attempt number left", requested_job_id);
 }
 
 std::string JobQueue::submit_job(pb::JobRequest request, const std::string& client_name) {
@@ -133,47 +144,56 @@ std::string JobQueue::submit_job(pb::JobRequest request, const std::string& clie
   if (!std::isfinite(request.deadline_seconds()) || request.deadline_seconds() < 0) {
     throw InvalidInputError("deadline_seconds={} is negative or not finite", request.deadline_seconds());
   }
-  const std::map<std::uint32_t, const pb::JobRecord*> attempts = list_attempts(request);
-  if (const pb::JobRecord* earlier = choose_attempt(attempts, request)) {
-    check_arguments(*earlier, request);
-    return earlier->status().job_id();
+  const std::vector<const pb::JobRecord*> attempts = list_attempts(request, client_name);
+  const pb::JobRecord* succeeded = nullptr;
+  for (const pb::JobRecord* attempt : attempts) {
+    const pb::JobStatus& status = attempt->status();
+    const bool is_resent = request.submission_id() != 0 && status.request().submission_id() == request.submission_id();
+    if (!is_resent && status.state() == pb::JobStatus::succeeded) {
+      succeeded = attempt;
+    } else if (is_resent || !is_terminal_state(status.state()) || !request.retry_failed()) {
+      check_arguments(*attempt, request);
+      return status.job_id();
+    }
   }
-  const std::uint32_t last_number = attempts.empty() ? 0 : attempts.rbegin()->first;
-  if (last_number == UINT32_MAX) throw RefusedError("job_id={} has no attempt number left", request.job_id());
-  std::string job_id = make_attempt_id(request.job_id(), last_number + 1);
-  validate_name("job_id", job_id);
-  add_job(std::move(request), job_id, client_name);
-  return job_id;
-}
-
-void JobQueue::add_job(pb::JobRequest request, const std::string& job_id, const std::string& client_name) {
-  TermState& term = cluster_.term;
-  const std::string kind = get_job_kind(request);
-  check_names(request);
-  if (is_full()) {
-    throw RefusedError("the queue holds max_unfinished_job_count={} jobs", kMaxJobCount);
+  if (succeeded != nullptr && is_result_current(*succeeded, request)) {
+    check_arguments(*succeeded, request);
+    return succeeded->status().job_id();
   }
 
+  std::string job_id = choose_attempt_id(request.job_id(), attempts.empty() ? nullptr : attempts.back());
   pb::JobRecord record;
-  record.set_sequence(++last_sequence_);
-  record.set_base_job_id(get_base_job_id(request));
+  if (request.retry_failed()) record.set_base_job_id(request.job_id());
+  if (succeeded != nullptr) record.set_succeeded_attempt_id(succeeded->status().job_id());
   record.set_argument_fingerprint(compute_argument_fingerprint(request));
   request.set_job_id(job_id);
-  if (get_request_names(request).has_output) record.set_output_dataset_id(term.environment.generate_id());
   pb::JobStatus& status = *record.mutable_status();
   status.set_job_id(job_id);
   status.set_kind(kind);
   status.set_submitted_by(client_name);
-  status.set_phase("queued");
-  status.set_submitted_unix_ms(term.environment.get_unix_ms());
   *status.mutable_request() = std::move(request);
-  bind_names(cluster_.datasets, update_names(), record);
+  add_job(std::move(record));
+  return job_id;
+}
 
-  auto job = std::make_unique<JobRunner>(cluster_, std::move(record), needs_scheduling_);
+void JobQueue::add_job(pb::JobRecord record) {
+  TermState& term = cluster_.term;
+  check_and_bind_names(record);
+  if (is_full()) {
+    throw RefusedError("the queue holds max_unfinished_job_count={} jobs", kMaxJobCount);
+  }
+  record.set_sequence(++last_sequence_);
+  if (get_request_names(record.status().request()).has_output)
+    record.set_output_dataset_id(term.environment.generate_id());
+  record.mutable_status()->set_phase("queued");
+  record.mutable_status()->set_submitted_unix_ms(term.environment.get_unix_ms());
+
+  std::unique_ptr<JobRunner> job = create_runner(std::move(record));
   job->validate_request();
   job->stage_record();
   term.catalog.commit();
-  term.record_event(job_id, "job_submitted", kind);
+  const std::string job_id = job->get_job_id();
+  term.record_event(job_id, "job_submitted", job->get_record().status().kind());
   jobs_[job_id] = std::move(job);
   needs_scheduling_ = true;
 }
@@ -210,13 +230,12 @@ std::vector<JobRunner*> JobQueue::list_by_sequence() const {
   return jobs;
 }
 
-std::set<std::string> JobQueue::update_names() {
-  std::set<std::string> written_names;
+void JobQueue::update_names() {
+  NameWriters writers;
   for (JobRunner* job : list_by_sequence()) {
-    job->update_names(written_names);
-    if (!job->get_request().has_put()) written_names.insert(get_request_names(job->get_request()).output);
+    job->update_names(writers);
+    if (!job->is_finished()) writers.add_job(job->get_record());
   }
-  return written_names;
 }
 
 JobScheduler JobQueue::create_scheduler() const {
@@ -227,13 +246,13 @@ bool JobQueue::schedule_jobs() {
   const bool has_job_ended =
       std::exchange(scheduled_end_count_, cluster_.history.get_staged_count()) != cluster_.history.get_staged_count();
   if (!needs_scheduling_ && !has_job_ended) return false;
+  update_names();
   bool has_changed = std::erase_if(jobs_, [](const auto& entry) { return entry.second->is_finished(); }) > 0;
   needs_scheduling_ = false;
-  update_names();
   for (auto& [job_id, job] : jobs_) {
     if (!job->needs_requeue()) continue;
     job->requeue();
-    job = std::make_unique<JobRunner>(cluster_, job->get_record(), needs_scheduling_);
+    job = create_runner(job->get_record());
   }
   if (cluster_.membership.is_awaiting_workers()) return has_changed;
 

@@ -39,22 +39,30 @@ class JobQueue {
   std::map<std::uint64_t, pb::JobStatus> list_statuses() const;
 
   void handle_tick();
+  // Call it after the removal of a dataset, which may refuse unfinished jobs.
+  void request_scheduling() { needs_scheduling_ = true; }
   // Destroys the finished jobs, and starts those whose turn it is. Returns whether a job was started or destroyed.
   // Takes constant time unless something has changed.
   bool schedule_jobs();
 
  private:
   void restore_job(pb::JobRecord record, catalog::CatalogEntries& entries);
-  // Returns the jobs that `request` repeats, by attempt number.
-  std::map<std::uint32_t, const pb::JobRecord*> list_attempts(const pb::JobRequest& request) const;
-  // Returns null if `request` must run as a new attempt.
-  const pb::JobRecord* choose_attempt(const std::map<std::uint32_t, const pb::JobRecord*>& attempts,
-                                      const pb::JobRequest& request);
-  void add_job(pb::JobRequest request, const std::string& job_id, const std::string& client_name);
+  std::unique_ptr<JobRunner> create_runner(pb::JobRecord record);
+  NameWriters list_writers() const;
+  void check_and_bind_names(pb::JobRecord& record) const;
+  // Returns null unless the job is unfinished or in the history.
+  const pb::JobRecord* find_record(const std::string& job_id) const;
+  // Returns the jobs that `request` repeats, in order of submission.
+  std::vector<const pb::JobRecord*> list_attempts(const pb::JobRequest& request, const std::string& client_name) const;
+  // Returns false if `request` must run as a new attempt. Throws RefusedError if it must not, but the job is outdated.
+  bool is_result_current(const pb::JobRecord& succeeded, pb::JobRequest request);
+  // Skips the IDs of other jobs. `last_attempt` may be null.
+  std::string choose_attempt_id(const std::string& requested_job_id, const pb::JobRecord* last_attempt) const;
+  void add_job(pb::JobRecord record);
   JobScheduler create_scheduler() const;
   std::vector<JobRunner*> list_by_sequence() const;
-  // Binds the pending names whose writers have ended. Returns the names that unfinished jobs other than puts write.
-  std::set<std::string> update_names();
+  // Ends the waits for writers that have ended, and refuses the jobs that cannot take effect in their order.
+  void update_names();
 
   ClusterState& cluster_;
   ResultChecker result_checker_{cluster_};

@@ -1,14 +1,15 @@
 #include "coordinator/leader/job_runner.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "coordinator/core/job_error.h"
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/export_job.h"
 #include "coordinator/leader/failure_advice.h"
+#include "coordinator/leader/job_identity.h"
 #include "coordinator/leader/memory_demand.h"
-#include "coordinator/leader/name_order.h"
 #include "coordinator/sort/control/sort_job.h"
 #include "storage/files/manifest_layout.h"
 
@@ -24,11 +25,24 @@ constexpr double kMinRecordIntervalSeconds = 5;
 constexpr double kRecordIntervalFraction = 0.02;
 // Progress reaches 1 only with the commit.
 constexpr double kMaxProgress = 0.99;
+// A job that lacks space blocks those behind it, and a busy cluster is always deleting some files.
+constexpr double kMaxShortageSeconds = 60;
 
 pb::MemoryBudget make_empty_budget() {
   pb::MemoryBudget budget;
   budget.set_pool(pb::MemoryBudget::none);
   return budget;
+}
+
+bool exceeds_disk_capacity(const WorkerMap& workers, const SpaceRequirement& requirement) {
+  double required_bytes = 0;
+  for (const auto& [worker, bytes] : requirement)
+    required_bytes = std::accumulate(bytes.begin(), bytes.end(), required_bytes);
+  double total_bytes = 0;
+  for (const auto& [name, worker] : workers) {
+    for (const pb::DiskStatus& disk : worker.disks) total_bytes += static_cast<double>(disk.total_bytes());
+  }
+  return total_bytes > 0 && required_bytes > total_bytes;
 }
 
 // The readers of a generation that has lost its name must still outlast a draining worker.
@@ -40,12 +54,13 @@ bool is_maintained(const ClusterState& cluster, const DatasetPin& dataset) {
 
 }  // namespace
 
-JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record, bool& needs_scheduling)
+JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record, bool& needs_scheduling, OutcomeCallback on_outcome)
     : cluster_(cluster),
       term_(cluster.term),
       record_(std::move(record)),
       is_resumed_put_(get_request().has_put() && is_running()),
       needs_scheduling_(needs_scheduling),
+      on_outcome_(std::move(on_outcome)),
       budget_(make_empty_budget()) {
   pin_inputs();
   record_.mutable_status()->set_state(pb::JobStatus::queued);
@@ -68,11 +83,23 @@ void JobRunner::acknowledge_input_placement() {
 
 JobRunner::~JobRunner() { cluster_.space.release_space(record_.status().job_id()); }
 
-void JobRunner::update_names(const std::set<std::string>& written_names) {
-  if (!bind_pending_names(cluster_.datasets, written_names, record_)) return;
-  pin_inputs();
+const std::string& JobRunner::get_requested_job_id() const { return coordinator::get_requested_job_id(record_); }
+
+void JobRunner::stage_earlier_outcome(const pb::JobRecord& earlier) {
+  if (!apply_earlier_outcome(earlier, record_)) return;
+  if (!is_running()) pin_inputs();
   reserve_demand_.reset();
   stage_record();
+}
+
+void JobRunner::update_names(const NameWriters& earlier_writers) {
+  const bool has_changed = update_pending_names(earlier_writers, record_);
+  if (has_changed) stage_record();
+  run_guarded([&] {
+    check_output_generation(cluster_.datasets, record_);
+    check_input_generations(record_);
+    if (has_changed && !has_pending_names()) validate_request();
+  });
 }
 
 std::unique_ptr<Job> JobRunner::make_job(pb::SortProgress progress) {
@@ -86,6 +113,7 @@ std::unique_ptr<Job> JobRunner::make_job(pb::SortProgress progress) {
 }
 
 void JobRunner::validate_request() {
+  if (!has_all_inputs(record_)) return;
   try {
     record_prediction(*make_job({}));
   } catch (const std::logic_error& error) {
@@ -137,7 +165,7 @@ void JobRunner::start(bool may_wait_for_space, pb::SortProgress progress) {
       job_->start();
       if (record_.has_put_commit()) job_->commit_put(record_.put_commit());
     } catch (const InsufficientSpaceError&) {
-      if (!cluster_.collector.is_reclaiming_space() && !(may_wait_for_space && fits_alone_)) throw;
+      if (!try_wait_for_space(may_wait_for_space)) throw;
       job_.reset();
       budget_ = make_empty_budget();
       record_.mutable_status()->set_state(pb::JobStatus::queued);
@@ -150,6 +178,16 @@ void JobRunner::start(bool may_wait_for_space, pb::SortProgress progress) {
       term_.catalog.commit();
     }
   });
+}
+
+bool JobRunner::try_wait_for_space(bool may_wait_for_space) {
+  if (may_wait_for_space && fits_alone_) {
+    shortage_seconds_.reset();
+    return true;
+  }
+  if (!shortage_seconds_) shortage_seconds_ = get_seconds();
+  return !exceeds_capacity_ && cluster_.collector.is_reclaiming_space() &&
+         get_seconds() - *shortage_seconds_ < kMaxShortageSeconds;
 }
 
 void JobRunner::resume(pb::SortProgress progress) {
@@ -172,6 +210,7 @@ bool JobRunner::is_waiting_for_budget() const {
 std::optional<std::size_t> JobRunner::get_reserve_demand(std::size_t reserve_bytes) const {
   if (reserve_bytes == 0 || record_.needs_main_pool()) return std::nullopt;
   if (reserve_demand_ && reserve_demand_->reserve_bytes == reserve_bytes) return reserve_demand_->budget_bytes;
+  if (!has_all_inputs(record_)) return std::nullopt;
   ReserveDemand& demand = reserve_demand_.emplace(ReserveDemand{reserve_bytes, std::nullopt});
   const std::optional<Error> error = catch_job_error(
       [&] { demand.budget_bytes = choose_reserve_budget(*this, get_status(), cluster_.datasets, reserve_bytes); });
@@ -229,8 +268,6 @@ void JobRunner::handle_tick() {
       add_event("no_progress_timeout", message);
       throw Error(ErrorCode::kFailed, "{}", message);
     }
-    // A job that cannot publish its output does not finish its work first.
-    if (!get_request().has_put()) check_output_generation(cluster_.datasets, record_);
     job_->handle_tick();
   });
   if (!is_running()) return;
@@ -293,8 +330,8 @@ pb::PutAllocation JobRunner::allocate_put_files(const pb::PutAllocationRequest& 
 }
 
 void JobRunner::commit_put(const pb::PutCommitRequest& request) {
+  if (record_.has_put_commit()) return check_repeated_commit(record_, request);
   run_put_request([&] {
-    if (record_.has_put_commit()) return;
     *record_.mutable_put_commit() = request;
     stage_record();
     term_.catalog.commit();
@@ -332,6 +369,7 @@ ManifestPointer JobRunner::pin_only_dataset(const pb::DatasetHeader& header) {
 void JobRunner::reserve_space(const SpaceRequirement& requirement) {
   if (std::exchange(is_resumed_put_, false)) return cluster_.space.restore_reservation(get_job_id(), requirement);
   fits_alone_ = SpaceLedger(get_workers()).get_space_factor(get_job_id(), requirement) >= 1;
+  exceeds_capacity_ = exceeds_disk_capacity(get_workers(), requirement);
   cluster_.space.reserve_space(get_job_id(), requirement);
   if (!get_request().has_sort()) return;
   record_.clear_reserved_space();
@@ -440,6 +478,7 @@ pb::JobStatus JobRunner::get_status(const QueueWait& wait) const {
     catch_job_error([&] { job_->fill_status(status); });
     if (has_chart()) cluster_.utilization.fill_job_status(status);
   }
+  status.set_is_upload_complete(record_.has_put_commit());
   status.set_reserve_bytes(budget_.reserve_bytes());
   if (is_running() && status.phase() == "queued") status.set_state(pb::JobStatus::queued);
   if (status.state() == pb::JobStatus::succeeded) status.set_progress(1);
@@ -497,7 +536,12 @@ void JobRunner::stage_attempt_end() {
 void JobRunner::stage_end(pb::JobStatus::State state) {
   record_.mutable_status()->set_state(state);
   pb::JobRecord final_record = record_;
-  final_record.clear_put_commit();
+  if (final_record.has_put_commit()) {
+    pb::PutCommitRequest summary;
+    *summary.mutable_tally() = record_.put_commit().tally();
+    summary.set_source_fingerprint(record_.put_commit().source_fingerprint());
+    *final_record.mutable_put_commit() = std::move(summary);
+  }
   final_record.clear_reserved_space();
   *final_record.mutable_status() = get_status();
   cluster_.history.stage_job(std::move(final_record));
@@ -530,12 +574,15 @@ void JobRunner::publish(pb::Manifest manifest) {
   header.set_dataset_id(record_.output_dataset_id());
   header.set_created_unix_ms(term_.environment.get_unix_ms());
   header.set_job_id(get_job_id());
+  header.set_requested_job_id(get_requested_job_id());
+  header.set_command_fingerprint(compute_command_fingerprint(get_request()));
   const std::set<std::string> job_ids = list_contained_job_ids(cluster_.datasets, record_);
   manifest.mutable_contained_job_ids()->Assign(job_ids.begin(), job_ids.end());
   if (record_.has_put_commit()) (*header.mutable_source_fingerprints())[""] = record_.put_commit().source_fingerprint();
   term_.catalog.stage_and_commit([&] {
     stage_end(pb::JobStatus::succeeded);
     cluster_.datasets.stage_publication(std::move(manifest));
+    on_outcome_(record_);
   });
 }
 
@@ -554,6 +601,7 @@ void JobRunner::abort(const Error& error) {
   stage_end(is_cancelled ? pb::JobStatus::cancelled : pb::JobStatus::failed);
   if (record_.output_dataset_id() != 0) {
     cluster_.collector.stage_tombstone(record_.output_dataset_id(), pb::DatasetCommand::abandon);
+    on_outcome_(record_);
   }
   term_.catalog.commit();
 }

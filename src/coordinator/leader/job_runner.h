@@ -8,6 +8,7 @@
 #include "coordinator/core/job_usage.h"
 #include "coordinator/core/resumable_job_context.h"
 #include "coordinator/health/slowdown_log.h"
+#include "coordinator/leader/name_order.h"
 
 namespace pipesort::coordinator {
 
@@ -20,8 +21,11 @@ struct QueueWait {
 // Takes one job from the queue to its committed terminal state, and gives it its context.
 class JobRunner final : public ResumableJobContext {
  public:
+  // Gets the record of a job that has published its output or has failed, before the commit of that outcome.
+  using OutcomeCallback = std::function<void(const pb::JobRecord&)>;
+
   // Pins the inputs of `record`. Sets `needs_scheduling` whenever the job asks for a budget or gives one up.
-  JobRunner(ClusterState& cluster, pb::JobRecord record, bool& needs_scheduling);
+  JobRunner(ClusterState& cluster, pb::JobRecord record, bool& needs_scheduling, OutcomeCallback on_outcome);
   ~JobRunner() override;
 
   const pb::JobRecord& get_record() const { return record_; }
@@ -41,8 +45,10 @@ class JobRunner final : public ResumableJobContext {
   // Starts or continues a job that is waiting for a budget. It gives the budget back if start() leaves it queued.
   void grant_budget(const pb::MemoryBudget& budget, bool may_wait_for_space);
 
-  // See bind_pending_names(). Stages the record if it has changed.
-  void update_names(const std::set<std::string>& written_names);
+  // See apply_earlier_outcome().
+  void stage_earlier_outcome(const pb::JobRecord& earlier);
+  // See update_pending_names(). Refuses the job as soon as it cannot take effect in the order of submission.
+  void update_names(const NameWriters& earlier_writers);
   bool has_pending_names() const { return !record_.pending_names().empty(); }
 
   // Throws if the job's constructor does. Records the predicted time.
@@ -51,8 +57,8 @@ class JobRunner final : public ResumableJobContext {
   // Stages the change from the previous leader's attempt, whose files are deleted, to a new output dataset ID.
   void stage_new_output_dataset();
 
-  // The job stays queued if it lacks space while files are being deleted, or if `may_wait_for_space` and other jobs
-  // have reserved it.
+  // The job stays queued if it lacks space while files are being deleted, for a limited time, or if
+  // `may_wait_for_space` and other jobs have reserved it.
   void start(bool may_wait_for_space = false, pb::SortProgress progress = {});
   // Starts a sort with the `progress`, the budget and the space that it had under an earlier leader.
   void resume(pb::SortProgress progress);
@@ -64,6 +70,9 @@ class JobRunner final : public ResumableJobContext {
   // The job has preempted another, and still waits for that budget.
   bool is_urgent() const { return is_urgent_ && is_waiting_for_budget(); }
   void mark_urgent() { is_urgent_ = true; }
+  // The job could have started, but for a running job that excludes it.
+  bool was_excluded() const { return was_excluded_; }
+  void mark_excluded() { was_excluded_ = true; }
   void request_requeue(const std::string& event_kind, const std::string& message);
   // The caller must call requeue(), and replace this object by one that is constructed from get_record().
   bool needs_requeue() const { return needs_requeue_ && !is_finished(); }
@@ -72,9 +81,12 @@ class JobRunner final : public ResumableJobContext {
   // The code of `error` is kCancelled or the reason of a failure.
   void abort(const Error& error);
   pb::PutAllocation allocate_put_files(const pb::PutAllocationRequest& request);
+  // Throws RefusedError, without failing the job, if another client has requested the commit of other records.
   void commit_put(const pb::PutCommitRequest& request);
 
   const std::string& get_job_id() const override { return record_.status().job_id(); }
+  const std::string& get_requested_job_id() const override;
+  std::string get_succeeded_attempt_id() const override { return record_.succeeded_attempt_id(); }
   const CoordinatorOptions& get_options() const override { return term_.options; }
   double get_seconds() const override { return term_.get_seconds(); }
   std::uint64_t generate_id() override { return term_.environment.generate_id(); }
@@ -120,6 +132,8 @@ class JobRunner final : public ResumableJobContext {
   void set_budget(const pb::MemoryBudget& budget);
   void wait_for_budget(const std::string& phase);
   void pin_inputs();
+  // Returns whether a job that lacks space stays queued.
+  bool try_wait_for_space(bool may_wait_for_space);
   std::unique_ptr<Job> make_job(pb::SortProgress progress);
   // Runs code of the job. The result of catch_job_error() fails the job, and is returned.
   std::optional<Error> run_guarded(const std::function<void()>& action);
@@ -143,6 +157,7 @@ class JobRunner final : public ResumableJobContext {
   // reservation is not checked.
   bool is_resumed_put_;
   bool& needs_scheduling_;
+  const OutcomeCallback on_outcome_;
   pb::MemoryBudget budget_;
   mutable std::optional<ReserveDemand> reserve_demand_;
   // Present while the running job waits for a budget: the phase in which it continues.
@@ -151,8 +166,13 @@ class JobRunner final : public ResumableJobContext {
   std::map<TaskId, TaskDefinition> deferred_tasks_;
   // The latest reservation would have fitted without those of other jobs.
   bool fits_alone_ = false;
+  // It would not fit on empty disks.
+  bool exceeds_capacity_ = false;
+  // On the job clock: since when only deletions could give the job the space that it lacks.
+  std::optional<double> shortage_seconds_;
   bool is_suspending_ = false;
   bool is_urgent_ = false;
+  bool was_excluded_ = false;
   bool needs_requeue_ = false;
   std::string staged_phase_;
   std::vector<DatasetPin> pins_;

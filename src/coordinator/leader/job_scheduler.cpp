@@ -1,6 +1,7 @@
 #include "coordinator/leader/job_scheduler.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "coordinator/core/names.h"
 #include "util/numeric.h"
@@ -18,7 +19,7 @@ bool changes_exports(const pb::JobRequest& request) {
 }
 
 bool deletes_exports(const pb::JobRequest& request) {
-  return changes_exports(request) && (request.has_unexport() || request.export_().replace());
+  return changes_exports(request) && (request.has_unexport() || request.export_().replace() || request.retry_failed());
 }
 
 // Two repairs would change the same placements. Two export directories can be the same under different paths. A job
@@ -26,6 +27,20 @@ bool deletes_exports(const pb::JobRequest& request) {
 bool are_exclusive(const pb::JobRequest& first, const pb::JobRequest& second) {
   return (first.has_repair() && second.has_repair()) || (changes_exports(first) && changes_exports(second)) ||
          (first.has_import() && deletes_exports(second)) || (second.has_import() && deletes_exports(first));
+}
+
+// The result ends with a slash, or is empty for the export roots themselves.
+std::string get_export_path_prefix(const pb::JobRequest& request) {
+  const std::filesystem::path directory =
+      request.has_export_() ? request.export_().directory() : request.unexport().directory();
+  const std::string prefix = (directory / "").lexically_normal();
+  return prefix == "." ? "" : prefix;
+}
+
+// Only the workers know which relative path is the same as an absolute one.
+bool may_overlap(const std::string& first_prefix, const std::string& second_prefix) {
+  return first_prefix.starts_with('/') != second_prefix.starts_with('/') || first_prefix.starts_with(second_prefix) ||
+         second_prefix.starts_with(first_prefix);
 }
 
 bool would_miss_deadline(const pb::JobStatus& status) {
@@ -50,11 +65,22 @@ JobScheduler::JobScheduler(std::vector<JobRunner*> jobs, std::size_t reserve_byt
 void JobScheduler::sort_by_rank() {
   const bool has_urgent_job = std::ranges::any_of(jobs_, &JobRunner::is_urgent);
   std::map<std::string, std::int32_t> waiting_ranks_by_name;
+  // Of the jobs with one prefix, the earliest stands for all, because the others wait for it.
+  std::map<std::string, const JobRunner*> later_jobs_by_prefix;
   for (auto job = jobs_.rbegin(); job != jobs_.rend(); ++job) {
     const pb::JobRequest& request = (*job)->get_request();
     std::int32_t& rank = ranks_[*job] = request.priority();
     const auto waiting = waiting_ranks_by_name.find(get_request_names(request).output);
     if (waiting != waiting_ranks_by_name.end()) rank = std::max(rank, waiting->second);
+    if (changes_exports(request)) {
+      const std::string prefix = get_export_path_prefix(request);
+      for (const auto& [later_prefix, later_job] : later_jobs_by_prefix) {
+        if (!may_overlap(prefix, later_prefix)) continue;
+        jobs_behind_exports_.insert(later_job);
+        rank = std::max(rank, ranks_.at(later_job));
+      }
+      later_jobs_by_prefix[prefix] = *job;
+    }
     for (const std::string& name : (*job)->get_record().pending_names()) {
       std::int32_t& waiting_rank = waiting_ranks_by_name.try_emplace(name, rank).first->second;
       waiting_rank = std::max(waiting_rank, rank);
@@ -66,11 +92,32 @@ void JobScheduler::sort_by_rank() {
   });
 }
 
+bool JobScheduler::is_waiting_for_earlier_job(const JobRunner& job) const {
+  return job.has_pending_names() || jobs_behind_exports_.contains(&job);
+}
+
+bool JobScheduler::is_excluded(const JobRunner& job) const {
+  bool is_ahead = true;
+  return std::ranges::any_of(jobs_, [&](const JobRunner* other) {
+    is_ahead &= other != &job;
+    // Otherwise jobs that overlap each other would exclude that one forever.
+    const bool has_precedence = is_ahead && other->was_excluded() && !other->is_finished();
+    return (other->is_running() || has_precedence) && are_exclusive(job.get_request(), other->get_request());
+  });
+}
+
 bool JobScheduler::is_eligible(const JobRunner& job) const {
   if (job.is_running()) return job.is_waiting_for_budget();
-  return !job.is_finished() && !job.has_pending_names() && std::ranges::none_of(jobs_, [&](const JobRunner* other) {
-    return other->is_running() && are_exclusive(job.get_request(), other->get_request());
-  });
+  return !job.is_finished() && !is_waiting_for_earlier_job(job) && !is_excluded(job);
+}
+
+void JobScheduler::record_exclusion(JobRunner& job) const {
+  if (job.is_running() || job.is_finished() || job.was_excluded() || is_waiting_for_earlier_job(job)) return;
+  const JobRunner* const holder = find_main_holder();
+  if (!job.is_waiting_for_budget() || (holder != nullptr && are_exclusive(job.get_request(), holder->get_request())) ||
+      find_free_budget(job, job.get_reserve_demand(reserve_bytes_))) {
+    job.mark_excluded();
+  }
 }
 
 std::size_t JobScheduler::get_free_reserve_bytes() const {
@@ -123,7 +170,10 @@ bool JobScheduler::move_repair_to_reserve() {
 bool JobScheduler::schedule_jobs() {
   bool has_changed = false;
   for (JobRunner* job : jobs_) {
-    if (!is_eligible(*job)) continue;
+    if (!is_eligible(*job)) {
+      record_exclusion(*job);
+      continue;
+    }
     if (job->is_waiting_for_budget()) {
       const std::optional<std::size_t> demand_bytes = job->get_reserve_demand(reserve_bytes_);
       const std::optional<pb::MemoryBudget> budget = find_free_budget(*job, demand_bytes);

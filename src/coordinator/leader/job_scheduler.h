@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "coordinator/leader/job_runner.h"
@@ -27,7 +28,11 @@ class JobScheduler {
 
  private:
   void sort_by_rank();
+  bool is_waiting_for_earlier_job(const JobRunner& job) const;
+  bool is_excluded(const JobRunner& job) const;
   bool is_eligible(const JobRunner& job) const;
+  // Marks a job that is not eligible, if only jobs that exclude it keep it from starting.
+  void record_exclusion(JobRunner& job) const;
   std::optional<pb::MemoryBudget> find_free_budget(const JobRunner& job, std::optional<std::size_t> demand_bytes) const;
   // Returns a job of lower rank without which `job` could run, or null.
   JobRunner* choose_victim(const JobRunner& job) const;
@@ -39,8 +44,10 @@ class JobScheduler {
 
   // In the order in which they get budgets.
   std::vector<JobRunner*> jobs_;
-  // The highest priority among each job and those that wait for its output.
+  // The highest priority among each job and those that wait for it.
   std::map<const JobRunner*, std::int32_t> ranks_;
+  // The exports and unexports whose directory an earlier job may change.
+  std::set<const JobRunner*> jobs_behind_exports_;
   const std::size_t reserve_bytes_;
   // A job that is earlier in the order waits for this pool.
   bool is_main_blocked_ = false;

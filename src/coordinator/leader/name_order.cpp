@@ -1,78 +1,158 @@
 #include "coordinator/leader/name_order.h"
 
 #include <algorithm>
-#include <regex>
 
-#include "util/attempt_id.h"
+#include "coordinator/leader/job_identity.h"
 #include "util/request_lists.h"
 
 namespace pipesort::coordinator {
 namespace {
 
-void bind_name(const DatasetRegistry& datasets, const RequestNames& names, const std::string& name,
-               pb::JobRecord& record) {
-  const std::uint64_t dataset_id = datasets.has_name(name) ? datasets.get_by_name(name)->get_id() : 0;
+RequestNames get_record_names(const pb::JobRecord& record) { return get_request_names(record.status().request()); }
+
+bool is_input_name(const RequestNames& names, const std::string& name) {
+  return std::ranges::count(names.inputs, name) > 0;
+}
+
+bool is_updated_in_place(const RequestNames& names, const std::string& name) {
+  return name == names.output && is_input_name(names, name);
+}
+
+bool is_pending_name(const pb::JobRecord& record, const std::string& name) {
+  return std::ranges::count(record.pending_names(), name) > 0;
+}
+
+bool is_awaited_writer(const pb::JobRecord& writer, const std::string& name, const RequestNames& names) {
+  const pb::JobRequest& request = writer.status().request();
+  return !request.has_put() ||
+         (is_input_name(names, name) && (request.put().expected_bytes() > 0 || writer.has_put_commit()));
+}
+
+// A merge into a history does not depend on the success of the merges before it.
+bool is_required_writer(const pb::JobRecord& writer, const std::string& name, const RequestNames& names) {
+  return is_awaited_writer(writer, name, names) &&
+         !(is_updated_in_place(names, name) && is_updated_in_place(get_record_names(writer), name));
+}
+
+void bind_name(const RequestNames& names, const std::string& name, std::uint64_t dataset_id, pb::JobRecord& record) {
   if (name == names.output) record.set_replaced_dataset_id(dataset_id);
-  // An input that has been removed keeps the generation that the job has pinned.
-  if (dataset_id != 0 && std::ranges::count(names.inputs, name) > 0) {
-    (*record.mutable_input_dataset_ids())[name] = dataset_id;
-  }
+  if (is_input_name(names, name)) (*record.mutable_input_dataset_ids())[name] = dataset_id;
 }
 
-// All attempts of a job share the result.
-const std::string& get_requested_job_id(const pb::JobRecord& record) {
-  return record.base_job_id().empty() ? record.status().job_id() : record.base_job_id();
-}
-
-bool is_generated_sort_id(const std::string& job_id) {
-  static const std::regex pattern("sort-[0-9a-f]{16}");
-  return std::regex_match(job_id, pattern);
-}
-
-bool contains_job(const Dataset& dataset, const std::string& job_id) {
-  return std::ranges::binary_search(dataset.get_manifest()->contained_job_ids(), job_id);
+// A job may have begun to read an input that is not pending.
+bool may_rebind_name(const pb::JobRecord& record, const RequestNames& names, const std::string& name) {
+  return is_input_name(names, name) ? is_pending_name(record, name) : name == names.output;
 }
 
 }  // namespace
 
-void bind_names(const DatasetRegistry& datasets, const std::set<std::string>& written_names, pb::JobRecord& record) {
-  const RequestNames names = get_request_names(record.status().request());
+void NameWriters::add_job(const pb::JobRecord& record) {
+  if (RequestNames names = get_record_names(record); names.has_output)
+    records_.emplace(std::move(names.output), &record);
+}
+
+const pb::JobRecord* NameWriters::find_awaited_job(const std::string& name, const RequestNames& names) const {
+  for (auto [entry, end] = records_.equal_range(name); entry != end; ++entry) {
+    if (is_awaited_writer(*entry->second, name, names)) return entry->second;
+  }
+  return nullptr;
+}
+
+const pb::JobRecord* NameWriters::find_required_job(const std::string& name, const RequestNames& names) const {
+  for (auto [entry, end] = records_.equal_range(name); entry != end; ++entry) {
+    if (is_required_writer(*entry->second, name, names)) return entry->second;
+  }
+  return nullptr;
+}
+
+void bind_names(const DatasetRegistry& datasets, const NameWriters& earlier_writers, pb::JobRecord& record) {
+  const RequestNames names = get_record_names(record);
   std::set<std::string> distinct_names(names.inputs.begin(), names.inputs.end());
-  if (names.has_output && !record.status().request().has_put()) distinct_names.insert(names.output);
+  if (names.has_output) distinct_names.insert(names.output);
   for (const std::string& name : distinct_names) {
-    bind_name(datasets, names, name, record);
-    if (written_names.contains(name)) record.add_pending_names(name);
+    const bool is_pending = earlier_writers.find_awaited_job(name, names) != nullptr;
+    if (is_pending) record.add_pending_names(name);
+    if (datasets.has_name(name) || (is_input_name(names, name) && !is_pending)) {
+      bind_name(names, name, datasets.get_by_name(name)->get_id(), record);
+    }
+  }
+  record.set_has_current_bindings(true);
+}
+
+bool apply_earlier_outcome(const pb::JobRecord& earlier, pb::JobRecord& record) {
+  const std::string name = get_record_names(earlier).output;
+  const RequestNames names = get_record_names(record);
+  if (name.empty() || !may_rebind_name(record, names, name)) return false;
+  const bool has_succeeded = earlier.status().state() == pb::JobStatus::succeeded;
+  if (has_succeeded) bind_name(names, name, earlier.output_dataset_id(), record);
+  if (!is_input_name(names, name) || !is_required_writer(earlier, name, names)) return has_succeeded;
+  // A put can end before a writer that was submitted earlier.
+  pb::InputWriter& writer = (*record.mutable_input_writers())[name];
+  if (earlier.sequence() > writer.sequence()) {
+    writer.set_sequence(earlier.sequence());
+    writer.set_job_id(earlier.status().job_id());
+    writer.set_state(earlier.status().state());
+  }
+  return true;
+}
+
+void migrate_bindings(const DatasetRegistry& datasets, const JobHistory& history, pb::JobRecord& record) {
+  if (record.has_current_bindings()) return;
+  record.set_has_current_bindings(true);
+  const RequestNames names = get_record_names(record);
+  std::vector<std::string> unbound_names(record.pending_names().begin(), record.pending_names().end());
+  if (record.status().request().has_put()) unbound_names.push_back(names.output);
+  for (const std::string& name : unbound_names) {
+    if (!datasets.has_name(name)) continue;
+    const DatasetPin current = datasets.get_by_name(name);
+    const pb::JobRecord* writer = history.find_record(current->get_header().job_id());
+    const bool is_earlier = writer != nullptr && writer->output_dataset_id() == current->get_id()
+                                ? writer->sequence() < record.sequence()
+                                : current->get_header().created_unix_ms() < record.status().submitted_unix_ms();
+    if (is_earlier) bind_name(names, name, current->get_id(), record);
   }
 }
 
-bool bind_pending_names(const DatasetRegistry& datasets, const std::set<std::string>& written_names,
-                        pb::JobRecord& record) {
+bool update_pending_names(const NameWriters& earlier_writers, pb::JobRecord& record) {
   auto& pending_names = *record.mutable_pending_names();
-  const auto first_bound = std::stable_partition(pending_names.begin(), pending_names.end(),
-                                                 [&](const std::string& name) { return written_names.contains(name); });
+  const RequestNames names = get_record_names(record);
+  const auto first_bound = std::remove_if(pending_names.begin(), pending_names.end(), [&](const std::string& name) {
+    return earlier_writers.find_awaited_job(name, names) == nullptr;
+  });
   if (first_bound == pending_names.end()) return false;
-  const RequestNames names = get_request_names(record.status().request());
-  for (auto name = first_bound; name != pending_names.end(); ++name) bind_name(datasets, names, *name, record);
   pending_names.erase(first_bound, pending_names.end());
   return true;
 }
 
-void check_output_name(const DatasetRegistry& datasets, const RequestNames& names, const std::string& base_job_id) {
-  if (!names.has_output || names.replaces_output || !datasets.has_name(names.output)) return;
-  if (parse_attempt_number(datasets.get_by_name(names.output)->get_header().job_id(), base_job_id)) return;
-  throw RefusedError("dataset {} already exists: remove it, or use --replace", names.output);
+bool has_all_inputs(const pb::JobRecord& record) {
+  return std::ranges::all_of(get_record_names(record).inputs,
+                             [&](const std::string& name) { return record.input_dataset_ids().contains(name); });
+}
+
+void check_input_generations(const pb::JobRecord& record) {
+  for (const std::string& name : get_record_names(record).inputs) {
+    if (is_pending_name(record, name)) continue;
+    const auto writer = record.input_writers().find(name);
+    if (writer != record.input_writers().end() && writer->second.state() != pb::JobStatus::succeeded) {
+      throw RefusedError("input {} lacks the result of the earlier job {}, which has ended with state={}", name,
+                         writer->second.job_id(), pb::JobStatus::State_Name(writer->second.state()));
+    }
+    if (!record.input_dataset_ids().contains(name)) throw RefusedError("no earlier job has created input {}", name);
+  }
 }
 
 void check_output_generation(const DatasetRegistry& datasets, const pb::JobRecord& record) {
-  const RequestNames names = get_request_names(record.status().request());
-  check_output_name(datasets, names, record.base_job_id());
-  if (!names.has_output || record.status().request().has_put()) return;
+  const RequestNames names = get_record_names(record);
+  if (!names.has_output) return;
   if (!datasets.has_name(names.output)) {
     if (!record.input_dataset_ids().contains(names.output)) return;
     throw RefusedError("dataset {} was removed after this job had taken it as input, and the job would restore it",
                        names.output);
   }
   const DatasetPin current = datasets.get_by_name(names.output);
+  if (!names.replaces_output && !is_replaced_by_retry(*current->get_manifest(), record)) {
+    throw RefusedError("dataset {} already exists: remove it, or use --replace", names.output);
+  }
   if (current->get_id() == record.replaced_dataset_id()) return;
   throw RefusedError(
       "job {} has written dataset {} while this job was unfinished, and its records would be lost; submit this job "
@@ -87,8 +167,7 @@ std::set<std::string> list_contained_job_ids(const DatasetRegistry& datasets, co
     const auto manifest = datasets.find_by_id(record.input_dataset_ids().at(name))->get_manifest();
     job_ids.insert(manifest->contained_job_ids().begin(), manifest->contained_job_ids().end());
   }
-  // Nobody repeats a random ID, so it would only enlarge every later manifest.
-  if (!is_generated_sort_id(get_requested_job_id(record))) job_ids.insert(get_requested_job_id(record));
+  job_ids.insert(get_requested_job_id(record));
   return job_ids;
 }
 
@@ -97,19 +176,19 @@ void refuse_contained_job(const DatasetRegistry& datasets, const pb::JobRecord& 
   const std::string& job_id = get_requested_job_id(record);
   const std::vector<std::string> inputs = list_inputs(record.status().request().sort());
   for (const std::string& name : inputs) {
-    if (inputs.size() == 1 || !contains_job(*datasets.find_by_id(record.input_dataset_ids().at(name)), job_id))
-      continue;
+    const auto input = datasets.find_by_id(record.input_dataset_ids().at(name))->get_manifest();
+    if (inputs.size() == 1 || !contains_job(*input, job_id)) continue;
     throw RefusedError("input {} already contains the records of job_id={}; another merge needs a new job_id", name,
                        job_id);
   }
   const std::string& name = record.status().request().sort().output();
   if (!datasets.has_name(name) || std::ranges::count(inputs, name) > 0) return;
-  const DatasetPin output = datasets.get_by_name(name);
-  if (!contains_job(*output, job_id) || parse_attempt_number(output->get_header().job_id(), job_id)) return;
+  const auto output = datasets.get_by_name(name)->get_manifest();
+  if (!contains_job(*output, job_id) || is_written_by_attempt(*output, record)) return;
   throw RefusedError(
       "dataset {} already contains the records of job_id={}, and those that job {} has added would be lost; replacing "
       "it needs a new job_id",
-      name, job_id, output->get_header().job_id());
+      name, job_id, output->header().job_id());
 }
 
 }  // namespace pipesort::coordinator

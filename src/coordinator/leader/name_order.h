@@ -1,31 +1,57 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
 #include "coordinator/core/dataset_registry.h"
 #include "coordinator/core/names.h"
+#include "coordinator/store/job_history.h"
 
 // The rules by which jobs on one dataset name take effect in the order of their submission, or are refused.
 //
-// A job binds each of its names to a generation when it is submitted. A name that an earlier unfinished job writes is
-// pending instead: the job waits, and binds it when that job has ended. A put or a removal never waits, and is never
-// waited for, because the client of a put may have died. A job that would undo one of them is refused.
+// A job binds each of its names to a generation when it is submitted, and publishes only over the generation that it
+// has bound. Only the publication of an earlier job advances a binding, so no job undoes a later one. A name for whose
+// earlier writers the job waits is *pending*. A put or a removal never waits.
 namespace pipesort::coordinator {
 
-// Binds all names of a new `record`. Those in `written_names`, the outputs of earlier jobs, become pending.
-void bind_names(const DatasetRegistry& datasets, const std::set<std::string>& written_names, pb::JobRecord& record);
+// The unfinished jobs that write each name.
+class NameWriters {
+ public:
+  // `record` must outlive this object.
+  void add_job(const pb::JobRecord& record);
 
-// Binds the pending names that are no longer in `written_names`. Returns whether there were any.
-bool bind_pending_names(const DatasetRegistry& datasets, const std::set<std::string>& written_names,
-                        pb::JobRecord& record);
+  // Returns a writer of `name` for which a later job with `names` waits, or null. A job waits for a put only to read
+  // its result, and never for an open stream, whose producer may be waiting for that job.
+  const pb::JobRecord* find_awaited_job(const std::string& name, const RequestNames& names) const;
+  // Like find_awaited_job(), but leaves out those that update `name` in place if the later job does too.
+  const pb::JobRecord* find_required_job(const std::string& name, const RequestNames& names) const;
 
-// Throws RefusedError if the request has an output whose name is taken, and does not replace it. The output of an
-// attempt of `base_job_id` is always replaced.
-void check_output_name(const DatasetRegistry& datasets, const RequestNames& names, const std::string& base_job_id);
+ private:
+  std::multimap<std::string, const pb::JobRecord*> records_;
+};
 
-// Like check_output_name(). Also throws RefusedError if the output's name has another generation than the job has
-// bound, unless it has been removed and is not an input.
+// Binds all names of a new `record`. Throws NotFoundError for an input that neither exists nor is pending.
+void bind_names(const DatasetRegistry& datasets, const NameWriters& earlier_writers, pb::JobRecord& record);
+
+// Applies the outcome of the job `earlier` to the bindings of `record`. Returns whether that has changed.
+bool apply_earlier_outcome(const pb::JobRecord& earlier, pb::JobRecord& record);
+
+// Applies the publications that release 0.4.1 or an earlier one has not applied to the unfinished `record`.
+void migrate_bindings(const DatasetRegistry& datasets, const JobHistory& history, pb::JobRecord& record);
+
+// Removes the pending names whose writers have ended. Returns whether there were any.
+bool update_pending_names(const NameWriters& earlier_writers, pb::JobRecord& record);
+
+// Returns false while an earlier job has yet to create an input.
+bool has_all_inputs(const pb::JobRecord& record);
+
+// Throws RefusedError if the job has waited for an input whose writer has not succeeded. The exception is a job that
+// updates the name in place, behind another that does.
+void check_input_generations(const pb::JobRecord& record);
+
+// Throws RefusedError if the output's name is taken and the job does not replace it, or if it has another generation
+// than the job has bound, unless it has been removed and is not an input.
 void check_output_generation(const DatasetRegistry& datasets, const pb::JobRecord& record);
 
 // Returns Manifest.contained_job_ids for the output of `record`.

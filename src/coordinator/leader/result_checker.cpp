@@ -1,6 +1,7 @@
 #include "coordinator/leader/result_checker.h"
 
 #include "coordinator/core/names.h"
+#include "coordinator/jobs/copied_sources.h"
 #include "coordinator/jobs/import_listing.h"
 #include "coordinator/protection/replica_tasks.h"
 
@@ -24,20 +25,19 @@ Reason check_put(const pb::PutRequest& earlier, const pb::DatasetHeader& output,
   return has_other_records || request.expected_bytes() != earlier.expected_bytes() ? "its input has changed" : Reason();
 }
 
-// The copy stays valid without its files and their workers, so only a file that has been written since outdates it.
-Reason check_copied_import(const pb::ImportRequest& request, const pb::DatasetHeader& output,
-                           const TaskOutcomes& outcomes) {
+// The copy stays valid without its files and their workers, so it needs no answer from any of them.
+Reason check_copied_import(const pb::ImportRequest& earlier, const pb::ImportRequest& request,
+                           const pb::Manifest& output, const TaskOutcomes& outcomes, const WorkerMap& workers) {
   for (const auto& [worker, outcome] : outcomes) {
-    if (request.mode() == pb::ImportRequest::shared && !output.source_fingerprints().contains(worker)) continue;
-    if (find_latest_change_time(outcome.report.dataset_result()) > get_source_fingerprint(output, worker)) {
-      return fmt::format("its input files have changed on worker {}", worker);
-    }
     const pb::Error& error = outcome.report.failure().error();
     if (static_cast<ErrorCode>(error.code()) == ErrorCode::kInvalidInput) {
       return "its input has changed: " + attribute_error(worker, error.message());
     }
   }
-  return std::nullopt;
+  const bool has_other_expectation =
+      (request.has_expected_file_count() && request.expected_file_count() != earlier.expected_file_count()) ||
+      (request.has_expected_record_count() && request.expected_record_count() != earlier.expected_record_count());
+  return compare_source_files(earlier, has_other_expectation, output, outcomes, workers);
 }
 
 // Asks only the workers that can list all their files.
@@ -52,7 +52,6 @@ TaskSpecs plan_copied_import_check(pb::ImportRequest request, const WorkerMap& w
 }
 
 Reason check_import(const pb::ImportRequest& request, const pb::DatasetHeader& output, const TaskOutcomes& outcomes) {
-  if (request.parity()) return check_copied_import(request, output, outcomes);
   // On a shared file system, any worker that took part can answer for all.
   const bool is_shared = request.mode() == pb::ImportRequest::shared;
   bool has_confirmation = false;
@@ -133,6 +132,17 @@ Reason check_imported_replicas(const TaskOutcomes& outcomes) {
   return "its input has changed: " + attribute_error(failures.front().worker, failures.front().message);
 }
 
+// A new attempt would wait for such a writer, and read its result.
+Reason check_input_writers(const pb::JobRequest& request, const NameWriters& writers) {
+  const RequestNames names = get_request_names(request);
+  for (const std::string& name : names.inputs) {
+    if (const pb::JobRecord* writer = writers.find_required_job(name, names)) {
+      return fmt::format("its input {} is the output of the unfinished job {}", name, writer->status().job_id());
+    }
+  }
+  return std::nullopt;
+}
+
 // A sort of several inputs into one of them is not idempotent. Returns `reason` unless it throws RefusedError.
 Reason require_repeatable(const pb::JobStatus& job, Reason reason) {
   const pb::SortRequest& sort = job.request().sort();
@@ -145,8 +155,11 @@ Reason require_repeatable(const pb::JobStatus& job, Reason reason) {
 
 }  // namespace
 
-Reason ResultChecker::find_outdated_reason(const pb::JobRecord& job, const pb::JobRequest& request) {
+Reason ResultChecker::find_outdated_reason(const pb::JobRecord& job, const pb::JobRequest& request,
+                                           const NameWriters& writers) {
   if (Reason reason = check_catalog(job, request)) return require_repeatable(job.status(), reason);
+  if (Reason reason = check_input_writers(job.status().request(), writers))
+    return require_repeatable(job.status(), reason);
   const CheckKey key(request.job_id(), request.submission_id());
   if (checks_.contains(key) && checks_.at(key).job_id != job.status().job_id()) erase_check(key);
   Check& check = checks_.contains(key) ? checks_.at(key) : start_check(key, job);
@@ -155,7 +168,7 @@ Reason ResultChecker::find_outdated_reason(const pb::JobRecord& job, const pb::J
     throw CheckPendingError("job {} has succeeded, but worker_count={} workers have not confirmed its files yet",
                             check.job_id, check.running_task_ids.size());
   }
-  return require_repeatable(job.status(), check_outcomes(job, checks_.extract(key).mapped().outcomes));
+  return require_repeatable(job.status(), check_outcomes(job, request, checks_.extract(key).mapped().outcomes));
 }
 
 Reason ResultChecker::check_catalog(const pb::JobRecord& job, const pb::JobRequest& request) const {
@@ -197,11 +210,14 @@ TaskSpecs ResultChecker::plan_tasks(const pb::JobRecord& job) const {
   return specs;
 }
 
-Reason ResultChecker::check_outcomes(const pb::JobRecord& job, const TaskOutcomes& outcomes) const {
-  const pb::JobRequest& request = job.status().request();
-  if (request.has_export_()) return check_export(job.status(), outcomes);
-  if (!request.has_import()) return check_imported_replicas(outcomes);
-  return check_import(request.import(), cluster_.datasets.find_by_id(job.output_dataset_id())->get_header(), outcomes);
+Reason ResultChecker::check_outcomes(const pb::JobRecord& job, const pb::JobRequest& request,
+                                     const TaskOutcomes& outcomes) const {
+  const pb::JobRequest& earlier = job.status().request();
+  if (earlier.has_export_()) return check_export(job.status(), outcomes);
+  if (!earlier.has_import()) return check_imported_replicas(outcomes);
+  const ManifestPointer output = cluster_.datasets.find_by_id(job.output_dataset_id())->get_manifest();
+  if (!earlier.import().parity()) return check_import(earlier.import(), output->header(), outcomes);
+  return check_copied_import(earlier.import(), request.import(), *output, outcomes, cluster_.membership.get_workers());
 }
 
 ResultChecker::Check& ResultChecker::start_check(const CheckKey& key, const pb::JobRecord& job) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "coordinator/core/cluster_state.h"
+#include "coordinator/leader/name_order.h"
 #include "coordinator/tasks/task_group.h"
 
 namespace pipesort::coordinator {
@@ -20,7 +21,8 @@ class ResultChecker {
   // Returns why the result of `job` is outdated, or nothing. Throws CheckPendingError while workers have yet to answer:
   // repeat the call with the same `request` after notify_job_changed(). Throws Error if they cannot answer,
   // and RefusedError if an outdated job must not run again.
-  std::optional<std::string> find_outdated_reason(const pb::JobRecord& job, const pb::JobRequest& request);
+  std::optional<std::string> find_outdated_reason(const pb::JobRecord& job, const pb::JobRequest& request,
+                                                  const NameWriters& writers);
 
   bool is_pending(const pb::JobRequest& request) const;
 
@@ -40,7 +42,8 @@ class ResultChecker {
 
   std::optional<std::string> check_catalog(const pb::JobRecord& job, const pb::JobRequest& request) const;
   TaskSpecs plan_tasks(const pb::JobRecord& job) const;
-  std::optional<std::string> check_outcomes(const pb::JobRecord& job, const TaskOutcomes& outcomes) const;
+  std::optional<std::string> check_outcomes(const pb::JobRecord& job, const pb::JobRequest& request,
+                                            const TaskOutcomes& outcomes) const;
   Check& start_check(const CheckKey& key, const pb::JobRecord& job);
   void handle_report(const CheckKey& key, const std::string& worker, const pb::TaskReport& report);
   void erase_check(const CheckKey& key);

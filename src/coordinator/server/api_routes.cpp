@@ -1,5 +1,7 @@
 #include "coordinator/server/api_routes.h"
 
+#include <google/protobuf/empty.pb.h>
+
 #include <charconv>
 
 #include "coordinator/leader/result_checker.h"
@@ -37,6 +39,16 @@ bool parse_query_flag(const HttpRequest& request, const std::string& parameter) 
   const std::string value = request.query.contains(parameter) ? request.query.at(parameter) : "false";
   if (value != "true" && value != "false") throw InvalidInputError("{}={} is neither true nor false", parameter, value);
   return value == "true";
+}
+
+std::optional<std::uint64_t> parse_query_id(const HttpRequest& request, const std::string& parameter) {
+  if (!request.query.contains(parameter)) return std::nullopt;
+  return parse_id(parameter, request.query.at(parameter));
+}
+
+// For a route without a request document. A field that it ignored could be a condition of the request.
+void refuse_body_fields(const HttpRequest& request) {
+  if (!request.body.empty()) parse_json<google::protobuf::Empty>(request.body);
 }
 
 // The query parameters of the routes that can wait for a job.
@@ -124,6 +136,7 @@ void require_own_job(LeaderState& state, const HttpRequest& request) {
 }
 
 HttpResponse cancel_job(LeaderState& state, const HttpRequest& request) {
+  refuse_body_fields(request);
   require_own_job(state, request);
   return respond(state, &Coordinator::cancel_job, request.path_parameter);
 }
@@ -171,6 +184,19 @@ std::vector<Route> create_job_routes(LeaderState& state) {
            }}};
 }
 
+pb::ExpireResult make_removal_result(const pb::DatasetList& removed) {
+  pb::ExpireResult result;
+  for (const pb::DatasetStatus& dataset : removed.datasets()) result.add_removed(dataset.name());
+  return result;
+}
+
+HttpResponse remove_dataset(LeaderState& state, const HttpRequest& request) {
+  refuse_body_fields(request);
+  return {format_json(make_removal_result(state.call(&Coordinator::remove_dataset, request.path_parameter,
+                                                     parse_query_id(request, "dataset_id"),
+                                                     parse_query_id(request, "request_id").value_or(0))))};
+}
+
 HttpResponse expire_datasets(LeaderState& state, const net::ClientIdentity& client, const pb::ExpireRequest& request,
                              net::AuditRecord& audit) {
   audit.add_field("request", format_json(request));
@@ -180,10 +206,10 @@ HttpResponse expire_datasets(LeaderState& state, const net::ClientIdentity& clie
   }
   if (request.prefix().empty()) throw InvalidInputError("prefix is empty, and would match every dataset");
   client.require_access(net::Access::kWrite, "all datasets with the prefix", request.prefix());
-  const pb::DatasetList removed = state.call(&Coordinator::expire_datasets, request.prefix(),
-                                             request.older_than_seconds(), request.keep_count(), request.dry_run());
-  pb::ExpireResult result;
-  for (const pb::DatasetStatus& dataset : removed.datasets()) result.add_removed(dataset.name());
+  const pb::DatasetList removed =
+      state.call(&Coordinator::expire_datasets, request.prefix(), request.older_than_seconds(), request.keep_count(),
+                 request.dry_run(), request.request_id());
+  const pb::ExpireResult result = make_removal_result(removed);
   if (!request.dry_run()) audit.add_field("datasets", fmt::to_string(fmt::join(result.removed(), " ")));
   return {format_json(result)};
 }
@@ -213,12 +239,8 @@ std::vector<Route> create_dataset_routes(LeaderState& state) {
        }},
       {"DELETE",
        "/v1/datasets/{name}",
-       [&](const HttpRequest& request) {
-         std::optional<std::uint64_t> dataset_id;
-         if (request.query.contains("dataset_id")) dataset_id = parse_id("dataset_id", request.query.at("dataset_id"));
-         return respond(state, &Coordinator::remove_dataset, request.path_parameter, dataset_id);
-       },
-       {"dataset_id"}},
+       [&](const HttpRequest& request) { return remove_dataset(state, request); },
+       {"dataset_id", "request_id"}},
       {"POST", "/v1/imported-files/lookup",
        [&](const HttpRequest& request) {
          return respond(state, &Coordinator::find_importing_datasets, parse_json<pb::ImportedFile>(request.body));
@@ -231,6 +253,7 @@ std::vector<Route> create_dataset_routes(LeaderState& state) {
 std::vector<Route> create_node_routes(LeaderState& state) {
   const auto make_drain_handler = [&](bool is_draining) {
     return [&state, is_draining](const HttpRequest& request) {
+      refuse_body_fields(request);
       return respond(state, &Coordinator::set_node_draining, request.path_parameter, is_draining);
     };
   };
@@ -240,6 +263,7 @@ std::vector<Route> create_node_routes(LeaderState& state) {
           {"DELETE",
            "/v1/nodes/{name}",
            [&](const HttpRequest& request) {
+             refuse_body_fields(request);
              return respond(state, &Coordinator::forget_node, request.path_parameter,
                             parse_query_flag(request, "force"));
            },

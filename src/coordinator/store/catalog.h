@@ -20,6 +20,7 @@ inline constexpr std::string_view kJobDetailPrefix = "job_detail/";
 inline constexpr std::string_view kSortPrefix = "sort/";
 inline constexpr std::string_view kDatasetPrefix = "dataset/";
 inline constexpr std::string_view kRetiredPrefix = "retired/";
+inline constexpr std::string_view kRemovalPrefix = "removal/";
 inline constexpr std::string_view kTombstonePrefix = "tombstone/";
 inline constexpr std::string_view kLeasePrefix = "lease/";
 inline constexpr std::string_view kClientPrefix = "client/";

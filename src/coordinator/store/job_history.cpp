@@ -42,6 +42,7 @@ void fill_deadline_status(pb::JobStatus& status) {
 void JobHistory::restore_job(pb::JobRecord record, std::string detail) {
   // Release 0.2.0 stored no lateness.
   fill_deadline_status(*record.mutable_status());
+  last_end_sequence_ = record.end_sequence();
   job_ids_.push_back(record.status().job_id());
   detail_bytes_ += detail.size();
   entries_[job_ids_.back()] = {std::move(record), std::move(detail)};
@@ -50,6 +51,7 @@ void JobHistory::restore_job(pb::JobRecord record, std::string detail) {
 void JobHistory::stage_job(pb::JobRecord record) {
   const std::string job_id = record.status().job_id();
   ++staged_count_;
+  record.set_end_sequence(last_end_sequence_ + 1);
   const pb::JobStatus detail = extract_detail(*record.mutable_status());
   term_.catalog.put(make_catalog_key(kJobPrefix, job_id), record);
   term_.catalog.put(make_catalog_key(kJobDetailPrefix, job_id), detail);

@@ -20,7 +20,8 @@ class JobHistory {
  public:
   explicit JobHistory(TermState& term) : term_(term) {}
 
-  // Adds a record from the catalog, oldest first. `detail` is the value of its `job_detail/` key, or empty.
+  // Adds a record from the catalog, in the order of finishing. `detail` is the value of its `job_detail/` key, or
+  // empty.
   void restore_job(pb::JobRecord record, std::string detail);
   // Stages `record`, and the deletion of what exceeds the limits.
   void stage_job(pb::JobRecord record);
@@ -46,6 +47,7 @@ class JobHistory {
   std::map<std::string, Entry> entries_;
   std::deque<std::string> job_ids_;
   std::uint64_t staged_count_ = 0;
+  std::uint64_t last_end_sequence_ = 0;
   std::size_t detail_bytes_ = 0;
 };
 

@@ -155,6 +155,16 @@ def check_partitions(history):
             yield f"a group lies in two partitions, with references={references}: {operation}"
 
 
+def lacks_result_of_writer(history, operation):
+    """Whether the job was refused because it had waited for a writer of its input that did not succeed."""
+    return any(
+        f"input {operation.name} lacks the result of the earlier job {job_id}," in operation.error
+        and attempts[0].name == operation.name
+        and get_final_state(history, job_id) in ("failed", "cancelled")
+        for job_id, attempts in group_attempts(history).items()
+    )
+
+
 def check_exports(history):
     """A confirmed export is complete, and stays as it is until another attempt is admitted."""
     confirmed_digests = {}
@@ -169,7 +179,7 @@ def check_exports(history):
                 yield f"exit_code=0 without a complete export: {operation}"
         elif operation.exit_code not in (EXIT_REFUSED, EXIT_NOT_FOUND):
             confirmed_digests.pop(operation.name, None)
-        if operation.exit_code == EXIT_REFUSED:
+        if operation.exit_code == EXIT_REFUSED and not lacks_result_of_writer(history, operation):
             yield f"a retry was refused: {operation}"
     yield from history.export_errors
 

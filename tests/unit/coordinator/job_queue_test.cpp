@@ -82,11 +82,10 @@ TEST_F(JobQueueTest, OnlyOneOfTwoJobsGetsAName) {
   EXPECT_THROW(get_leader().submit_job(make_sort_request("second", "input", "output")), RefusedError);
 
   const std::array put_ids = {submit_put("upload"), submit_put("upload")};
-  for (const std::string& job_id : put_ids) {
-    const pb::PutCommitRequest commit = cluster_.upload_files(job_id, {4});
-    get_leader().commit_put(job_id, commit);
-    cluster_.wait_for_job(job_id);
-  }
+  const std::array commits = {cluster_.upload_files(put_ids[0], {4}), cluster_.upload_files(put_ids[1], {4})};
+  get_leader().commit_put(put_ids[0], commits[0]);
+  cluster_.wait_for_job(put_ids[0]);
+  EXPECT_THROW(get_leader().commit_put(put_ids[1], commits[1]), Error);
   EXPECT_EQ(get_leader().get_manifest("upload").header().job_id(), put_ids[0]);
   EXPECT_EQ(get_leader().get_job_status(put_ids[1]).error().code(), static_cast<int>(ErrorCode::kRefused));
 }
@@ -135,6 +134,18 @@ TEST_F(JobQueueTest, JobWaitsForSpaceThatIsBeingReclaimed) {
   EXPECT_EQ(get_leader().submit_job(make_sort_request("sort", "input", "output")).state(), pb::JobStatus::queued);
   for (std::size_t index = 0; index < kWorkerCount; ++index) set_available_bytes(index, ModelDisk().available_bytes);
   EXPECT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
+}
+
+TEST_F(JobQueueTest, JobThatLacksSpaceIsRefusedAlthoughDeletionsContinue) {
+  for (std::size_t index = 0; index < kWorkerCount; ++index) set_available_bytes(index, 1000);
+  cluster_.run_for(5);
+  get_leader().cancel_job(submit_put("upload"));
+  ASSERT_EQ(get_leader().submit_job(make_sort_request("sort", "input", "output")).state(), pb::JobStatus::queued);
+  for (int seconds = 0; seconds < 65 && !get_leader().is_job_finished("sort"); ++seconds) {
+    get_leader().cancel_job(submit_put("upload"));
+    cluster_.run_for(1);
+  }
+  EXPECT_EQ(get_leader().get_job_status("sort").error().code(), static_cast<int>(ErrorCode::kRefused));
 }
 
 TEST_F(JobQueueTest, DryRunChangesNothing) {

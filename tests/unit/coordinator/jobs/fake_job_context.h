@@ -80,6 +80,8 @@ class FakeJobContext final : public JobContext {
   std::size_t get_pending_task_count() const { return tasks_.size(); }
 
   const std::string& get_job_id() const override { return job_id_; }
+  const std::string& get_requested_job_id() const override { return job_id_; }
+  std::string get_succeeded_attempt_id() const override { return ""; }
   const CoordinatorOptions& get_options() const override { return options_; }
   double get_seconds() const override { return seconds; }
   std::uint64_t generate_id() override { return ++last_id_; }

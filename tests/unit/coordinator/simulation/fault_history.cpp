@@ -153,7 +153,8 @@ class FaultHistory {
         check_status(leader.cancel_job(world_.choose_percent(40) ? kMainJobId : job_id));
         break;
       case 4:
-        return leader.remove_dataset(name);
+        leader.remove_dataset(name);
+        break;
       case 5:
         if (lease_) return release_lease(leader);
         lease_ = leader.acquire_lease(name);

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "coordinator/tasks/task_group.h"
+
+// An import with parity stores which files it has copied, and a repetition compares them with those that match then.
+namespace pipesort::coordinator {
+
+// Sets Manifest.source_files from the results of list tasks. Shared files have no worker and no disk.
+void set_source_files(const pb::ImportRequest& request, const TaskOutcomes& listings, const WorkerMap& workers,
+                      pb::Manifest& manifest);
+
+// Returns why `copy` is outdated, which it is if a listed file was not copied, or has changed since.
+//
+// Files that are gone were either withdrawn, or deleted because the copy does not need them. If all are gone, the copy
+// is current. If only some are, it is outdated if the repetition `has_other_expectation`, and otherwise this throws
+// RefusedError. The files of a worker without a complete listing, and of a failed or replaced disk, are not gone.
+std::optional<std::string> compare_source_files(const pb::ImportRequest& request, bool has_other_expectation,
+                                                const pb::Manifest& copy, const TaskOutcomes& listings,
+                                                const WorkerMap& workers);
+
+// Throws RefusedError if a retry would replace `copy` by fewer files, and `request` expects no count.
+void refuse_partial_delivery(const pb::ImportRequest& request, const pb::Manifest& copy,
+                             const pb::Manifest& replacement);
+
+}  // namespace pipesort::coordinator

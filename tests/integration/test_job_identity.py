@@ -1,0 +1,124 @@
+"""A job is recognized by the ID that was requested for it, however that is spelled, and by its arguments."""
+
+import pytest
+
+from harness.clients import NamedClient
+from harness.program import EXIT_NOT_FOUND, EXIT_REFUSED
+from harness.puts import start_stream_put
+from harness.records import assert_same_records, make_records, sort_records
+
+BASE, FEED = make_records(500), make_records(200, seed=1)
+MERGE = ["sort", "history", "feed", "history", "--replace"]
+
+
+def start_cluster_with_short_history(start_cluster, max_finished_job_count=1):
+    cluster = start_cluster(nodes=2, disks=1)
+    cluster.configure("coordinator", 0, max_finished_job_count=max_finished_job_count)
+    cluster.restart("coordinator", 0)
+    return cluster
+
+
+def run_unrelated_job(cluster):
+    cluster.run("generate", "unrelated", "--records", 1, "--replace")
+
+
+@pytest.fixture(scope="module")
+def short_history_module_cluster(start_module_cluster):
+    return start_cluster_with_short_history(start_module_cluster)
+
+
+@pytest.fixture
+def short_history_cluster(short_history_module_cluster):
+    """Remembers only the latest finished job, and has only the datasets base and feed."""
+    cluster = short_history_module_cluster
+    for name in cluster.list_datasets():
+        cluster.run("rm", name)
+    cluster.put_bytes("base", BASE)
+    cluster.put_bytes("feed", FEED)
+    return cluster
+
+
+@pytest.mark.parametrize("option", ["--replace", "--retry-failed"])
+def test_dotted_id_is_no_attempt_of_its_prefix(short_history_cluster, option):
+    cluster = short_history_cluster
+    creation = ["sort", "base", "history", option, "--job-id", "history"]
+    cluster.run(*creation)
+    cluster.run(*MERGE, "--job-id", "history.20270108")
+    run_unrelated_job(cluster)
+    cluster.run(*creation, expected_exit_code=EXIT_REFUSED)
+    assert_same_records(cluster.get_bytes("history"), sort_records(BASE + FEED))
+
+
+def test_retry_keeps_the_dataset_of_a_job_with_a_dotted_id(short_history_cluster):
+    cluster = short_history_cluster
+    cluster.put_bytes("table", BASE, "--job-id", "load.11")
+    run_unrelated_job(cluster)
+    retry = ["generate", "table", "--records", 1, "--job-id", "load", "--retry-failed"]
+    assert "already exists" in cluster.run(*retry, expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_merge_with_a_generated_id_does_not_run_twice(short_history_cluster):
+    cluster = short_history_cluster
+    cluster.run("sort", "base", "history")
+    job_id = cluster.run_json(*MERGE)["job_id"]
+    run_unrelated_job(cluster)
+    assert "already contains" in cluster.run(*MERGE, "--job-id", job_id, expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_retry_replaces_the_result_of_a_forgotten_attempt_only_with_its_arguments(short_history_cluster):
+    cluster = short_history_cluster
+    options = ["sorted", "--job-id", "nightly", "--retry-failed"]
+    for _ in range(2):
+        cluster.run("sort", "base", *options)
+        run_unrelated_job(cluster)
+    assert "already exists" in cluster.run("sort", "feed", *options, expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_new_leader_forgets_jobs_in_the_order_of_their_end(start_cluster):
+    cluster = start_cluster_with_short_history(start_cluster, max_finished_job_count=4)
+    client = start_stream_put(cluster, "data", "long")
+    for index in range(3):
+        cluster.put_bytes(f"short-{index}", FEED, "--job-id", f"short-{index}")
+    client.wait(stdin_bytes=BASE)
+    cluster.restart("coordinator", 0)
+    run_unrelated_job(cluster)
+    cluster.run("wait", "long")
+    cluster.run("wait", "short-0", expected_exit_code=EXIT_NOT_FOUND)
+
+
+def test_attempts_and_jobs_with_dotted_ids_coexist(cluster):
+    def run_generate(name, job_id):
+        return cluster.run_json("generate", name, "--records", 1, "--job-id", job_id, "--retry-failed")["job_id"]
+
+    assert [run_generate("month", "ledger"), run_generate("day-2", "ledger.2")] == ["ledger", "ledger.2"]
+    cluster.run("rm", "month")
+    for _ in range(2):
+        assert [run_generate("month", "ledger"), run_generate("day-3", "ledger.3")] == ["ledger.3", "ledger.3.2"]
+
+
+@pytest.mark.parametrize("other_records", [FEED, make_records(500, seed=2)], ids=["other-size", "same-size"])
+def test_retry_of_a_put_needs_the_same_files(cluster, tmp_path, other_records):
+    paths = [tmp_path / "monday.dat", tmp_path / "tuesday.dat"]
+    for path, records in zip(paths, [BASE, other_records]):
+        path.write_bytes(records)
+    options = ["--job-id", f"load-{len(other_records)}", "--retry-failed"]
+    cluster.run("put", "table", paths[0], *options)
+    assert "other arguments" in cluster.run("put", "table", paths[1], *options, expected_exit_code=EXIT_REFUSED).stderr
+    assert_same_records(cluster.get_bytes("table"), BASE)
+    paths[1].rename(paths[0])
+    cluster.run("put", "table", paths[0], *options)
+    assert_same_records(cluster.get_bytes("table"), other_records)
+
+
+def test_job_id_of_another_client_does_not_refuse_the_nightly_job(cluster):
+    other_team = NamedClient(cluster, "writer", "fraud", "--write-prefix", "fraud-")
+    scheduler = NamedClient(cluster, "writer", "scheduler")
+    cluster.put_bytes("history", BASE)
+    cluster.put_bytes("feed", FEED)
+    for job_id in ("night", "night.2", "night.4294967295"):
+        other_team.run("sort", "feed", f"fraud-{job_id}", "--job-id", job_id, "--retry-failed")
+    for client in (scheduler, scheduler, cluster):
+        assert client.run(*MERGE, "--job-id", "night", "--retry-failed", "--json").parse_json()["job_id"] == "night.3"
+    assert_same_records(cluster.get_bytes("history"), sort_records(BASE + FEED))
+    repetition = other_team.run("sort", "feed", "fraud-night", "--job-id", "night", "--retry-failed", "--json")
+    assert repetition.parse_json()["job_id"] == "night"
