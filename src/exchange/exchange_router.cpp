@@ -78,6 +78,11 @@ bool ExchangeRouter::is_connect_queued(const MemberPair& pair) const {
   return route != routes_.end() && route->second->state == Route::State::kQueued;
 }
 
+bool ExchangeRouter::is_resolving(const MemberPair& pair) const {
+  const auto route = routes_.find(pair);
+  return route != routes_.end() && route->second->connection && route->second->connection->is_resolving();
+}
+
 void ExchangeRouter::accept(net::Connection& connection) {
   const MemberPair pair{.local = connection.get_request().server_incarnation,
                         .remote = connection.get_request().client_incarnation};

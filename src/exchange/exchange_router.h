@@ -65,6 +65,10 @@ class ExchangeRouter {
   // Makes one attempt to connect, unless the pair has a connection or an attempt. Attempts start a few at a time.
   void connect(const MemberPair& pair, const net::Address& address);
   bool is_connect_queued(const MemberPair& pair) const;
+  // Returns whether the attempt waits for a name server.
+  bool is_resolving(const MemberPair& pair) const;
+
+  net::ConnectionContext& get_context() const { return context_; }
 
   // Replaces the pair's connection, if it has one.
   void accept(net::Connection& connection);

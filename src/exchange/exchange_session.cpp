@@ -307,12 +307,23 @@ void ExchangeSession::start_tick_timer() {
       header.set_probe(true);
       send_header(index, header);
     }
+    for (const std::uint32_t index : silence_detector_.choose_connection_probes()) start_connection_probe(index);
     // The probes of these peers are not being read.
     for (const std::uint32_t index : blocked_frame_indexes_) request_header(index);
     may_status_differ_ = true;
     start_tick_timer();
     update();
   });
+}
+
+void ExchangeSession::start_connection_probe(std::uint32_t index) {
+  constexpr std::size_t kMaxProbeCount = 4;
+  Peer& peer = peers_[index];
+  // Only the peer can restore this connection, and its answer would not show that it can connect to this member.
+  if (!peer.connection && !peer.pair.is_local_client()) return;
+  if (peer.connection_probes.size() == kMaxProbeCount) peer.connection_probes.pop_front();
+  peer.connection_probes.emplace_back(router_.get_context(), peer.address,
+                                      [this, index] { silence_detector_.extend_timeout(index); });
 }
 
 void ExchangeSession::check_peer(std::uint32_t index) {
@@ -328,6 +339,8 @@ void ExchangeSession::check_peer(std::uint32_t index) {
   peer.had_grant_at_tick = receiver_.has_open_grant(index);
   // Time in the queue of connection attempts is not silence, but it must not erase that of an earlier attempt.
   if (!router_.is_connect_queued(peer.pair)) silence_detector_.record_tick(index, is_idle && is_answer_due(index));
+  if (!silence_detector_.is_silent(index)) peer.connection_probes.clear();
+  if (router_.is_resolving(peer.pair)) silence_detector_.extend_timeout(index);
   connect_if_client(peer);
 }
 

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <list>
 #include <unordered_map>
 
 #include "exchange/exchange_receiver.h"
 #include "exchange/exchange_router.h"
 #include "exchange/exchange_sender.h"
 #include "exchange/silence_detector.h"
+#include "net/transport/connection_probe.h"
 
 namespace pipesort::exchange {
 
@@ -68,6 +70,8 @@ class ExchangeSession final : public RoundHandler {
     std::vector<std::uint32_t> blocked_page_sizes;
     // Of the frame that is arriving.
     std::vector<std::uint32_t> page_target_indexes;
+    // The latest ones, while the peer is silent.
+    std::list<net::ConnectionProbe> connection_probes;
     double capacity_factor = 0;
     bool had_grant_at_tick = false;
     bool was_connected = false;
@@ -99,6 +103,7 @@ class ExchangeSession final : public RoundHandler {
 
   void log_unreachable_peer(std::uint32_t index) const;
   void start_tick_timer();
+  void start_connection_probe(std::uint32_t index);
   void check_peer(std::uint32_t index);
   bool is_answer_due(std::uint32_t index) const;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 namespace pipesort::exchange {
@@ -9,7 +10,8 @@ namespace pipesort::exchange {
 //
 // Time is counted in ticks of the event loop, so a process that was paused does not blame its peers. A peer that
 // applies back-pressure is silent too, so silent peers are probed, and only an unanswered probe counts. Few are probed
-// per tick, which keeps the cluster's probe rate linear in its size. Not thread-safe.
+// per tick, which keeps the cluster's probe rate linear in its size. One connection can stall for long behind a full
+// queue, so a peer that answers on new connections gets up to nine timeouts. Not thread-safe.
 class SilenceDetector {
  public:
   static constexpr std::uint32_t kTicksPerTimeout = 40;
@@ -23,6 +25,12 @@ class SilenceDetector {
   // Call it once per tick. Returns the peers to probe now, longest silence first.
   std::vector<std::uint32_t> choose_probes();
 
+  // Call it once per tick. Returns the peers with an unanswered probe to which a new connection is due now.
+  std::vector<std::uint32_t> choose_connection_probes();
+  // Restarts the timeout of a silent peer, because something other than its failure explains the silence.
+  void extend_timeout(std::uint32_t peer_index);
+  bool is_silent(std::uint32_t peer_index) const { return peers_[peer_index].silent_tick_count > 0; }
+
   bool is_unreachable(std::uint32_t peer_index) const;
 
  private:
@@ -30,7 +38,14 @@ class SilenceDetector {
     std::uint32_t silent_tick_count = 0;
     // The value of silent_tick_count when the peer was probed, or zero.
     std::uint32_t probe_tick = 0;
+    // Likewise values of silent_tick_count. They apply once the peer has been probed.
+    std::uint32_t connection_probe_tick = 0;
+    std::uint32_t timeout_tick = 0;
   };
+
+  // Keeps the kMaxProbesPerTick of `indexes` with the highest `get_urgency`.
+  static void limit_probes(std::vector<std::uint32_t>& indexes,
+                           const std::function<std::uint32_t(std::uint32_t)>& get_urgency);
 
   std::vector<Peer> peers_;
 };

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "storage/peer_protocol.h"
+#include "util/overload.h"
 
 namespace pipesort::storage {
 namespace {
@@ -13,6 +14,8 @@ constexpr std::chrono::minutes kCallTimeout{10};
 constexpr std::chrono::milliseconds kMonitorInterval{100};
 // A peer is probed after this fraction of the failure timeout without an answer.
 constexpr double kProbeDelayFraction = 0.1;
+// That probe may be stuck in TCP's backoff, so further ones follow on new connections, this fraction apart.
+constexpr double kNewConnectionFraction = 0.25;
 
 // Until the first reply: a guess that neither floods nor excludes the disk.
 constexpr double kGuessedDiskBytesPerSecond = 50e6;
@@ -122,37 +125,50 @@ void PeerClient::monitor_peers(const std::stop_token& stop) {
     timer.wait_for(lock, stop, kMonitorInterval, [] { return false; });
     if (stop.stop_requested()) return;
     bool has_pending_call = false;
-    std::vector<std::pair<std::string, Seconds>> probes;
+    std::vector<Probe> probes;
     for (auto& [address, peer] : peers_) {
       if (peer.pending_call_count == 0) continue;
       has_pending_call = true;
-      const bool is_overdue = Clock::now() - peer.last_contact_time > kProbeDelayFraction * peer.failure_timeout;
-      if (is_overdue && !std::exchange(peer.is_probing, true)) probes.emplace_back(address, peer.failure_timeout);
+      const Clock::time_point now = Clock::now();
+      const bool is_due = peer.is_probing ? now - peer.last_probe_time > kNewConnectionFraction * peer.failure_timeout
+                                          : now - peer.last_contact_time > kProbeDelayFraction * peer.failure_timeout;
+      if (!is_due) continue;
+      const bool needs_new_connection = std::exchange(peer.is_probing, true);
+      probes.push_back(
+          {.address = address,
+           .timeout = (needs_new_connection ? 1 - kNewConnectionFraction : kMaxTimeoutFactor) * peer.failure_timeout,
+           .needs_new_connection = needs_new_connection,
+           .silence_start_time = needs_new_connection ? peer.last_probe_time : now,
+           .stop = peer.failure_source.get_token()});
+      peer.last_probe_time = now;
     }
     is_monitoring_ = has_pending_call;
     if (probes.empty()) continue;
     lock.unlock();
-    for (const auto& [address, timeout] : probes) probe_peer(address, timeout);
+    for (const Probe& probe : probes) probe_peer(probe);
     lock.lock();
   }
 }
 
-void PeerClient::probe_peer(const std::string& address, Seconds timeout) {
-  const Clock::time_point start_time = Clock::now();
-  const auto on_response = [this, address, start_time](const std::exception_ptr& error, const net::RpcResponse&) {
+void PeerClient::probe_peer(const Probe& probe) {
+  const auto on_response = [this, probe](const std::exception_ptr& error, const net::RpcResponse&) {
     MutexLock lock(mutex_);
-    Peer& peer = peers_[address];
+    if (probe.stop.stop_requested()) return;
+    Peer& peer = peers_[probe.address];
+    if (!probe.needs_new_connection) peer.is_probing = false;
+    if (!error) (probe.needs_new_connection ? peer.last_new_connection_time : peer.last_contact_time) = Clock::now();
+    if (peer.last_contact_time >= probe.silence_start_time) return;
+    if (probe.needs_new_connection && peer.last_new_connection_time >= probe.silence_start_time) return;
     peer.is_probing = false;
-    if (!error) peer.last_contact_time = Clock::now();
-    if (peer.last_contact_time >= start_time) return;
     const std::stop_source failure_source = std::exchange(peer.failure_source, {});
     lock.unlock();
     failure_source.request_stop();
   };
-  rpc_client_.start_call({.address = address,
+  rpc_client_.start_call({.address = probe.address,
                           .method_id = kProbeMethodId,
-                          .timeout = std::chrono::duration_cast<std::chrono::milliseconds>(timeout)},
-                         on_response);
+                          .timeout = std::chrono::duration_cast<std::chrono::milliseconds>(probe.timeout),
+                          .needs_new_connection = probe.needs_new_connection},
+                         on_response, probe.stop);
 }
 
 }  // namespace pipesort::storage

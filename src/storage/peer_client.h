@@ -48,12 +48,25 @@ class PeerClient {
     Clock::time_point idle_time;
   };
 
+  struct Probe {
+    std::string address;
+    Seconds timeout;
+    bool needs_new_connection = false;
+    // Its failure counts unless the peer has answered since this time.
+    Clock::time_point silence_start_time;
+    std::stop_token stop;
+  };
+
   struct Peer {
     std::size_t pending_call_count = 0;
     Seconds failure_timeout{};
     // The latest answer, or the start of the first call after an idle period.
     Clock::time_point last_contact_time;
+    // A probe is pending on the pooled connection.
     bool is_probing = false;
+    Clock::time_point last_probe_time;
+    // When a probe on a new connection was last answered.
+    Clock::time_point last_new_connection_time;
     bool is_unreachable = false;
     // Cancels the pending calls. It is replaced after use.
     std::stop_source failure_source;
@@ -62,7 +75,7 @@ class PeerClient {
 
   void finish_call(const std::string& address, const std::exception_ptr& error);
   void monitor_peers(const std::stop_token& stop);
-  void probe_peer(const std::string& address, Seconds timeout);
+  void probe_peer(const Probe& probe);
 
   mutable Mutex mutex_;
   std::map<std::string, Peer> peers_ GUARDED_BY(mutex_);

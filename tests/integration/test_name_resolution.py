@@ -48,16 +48,19 @@ def read_config(cluster, role, index):
     return tomllib.loads(Path(cluster.get_process(role, index)["config"]).read_text())
 
 
-def test_silent_first_name_server_costs_no_worker(request, start_cluster, tmp_path):
+# The resolver waits 5 s for a name server.
+@pytest.mark.parametrize("failure_timeout", ["10s", "2s"])
+def test_silent_first_name_server_costs_no_worker(request, start_cluster, tmp_path, failure_timeout):
     if NAMESPACE_VARIABLE not in os.environ:
         if subprocess.run([*UNSHARE, "ip", "link", "set", "lo", "up"]).returncode != 0:
             pytest.skip("namespaces are not available")
-        command = [*UNSHARE, sys.executable, "-m", "pytest", f"--basetemp={tmp_path / 'inner'}", request.path]
+        test_id = f"{request.path}::{request.node.name}"
+        command = [*UNSHARE, sys.executable, "-m", "pytest", f"--basetemp={tmp_path / 'inner'}", test_id]
         subprocess.run(command, env={**os.environ, NAMESPACE_VARIABLE: "1"}, check=True)
         return
 
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    cluster = start_cluster(nodes=NODE_COUNT, disks=1, memory="64MiB")
+    cluster = start_cluster(nodes=NODE_COUNT, disks=1, memory="64MiB", failure_timeout=failure_timeout)
     records = make_records(60_000)
     cluster.put_bytes("input", records, "--replicas", 1)
     cluster.stop()

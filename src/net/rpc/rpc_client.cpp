@@ -11,9 +11,10 @@ namespace pipesort::net {
 namespace {
 
 // Calls of different lanes use different connections.
-enum class Lane : std::uint8_t { kSmall, kUpload, kDownload };
+enum class Lane : std::uint8_t { kSmall, kUpload, kDownload, kSingleUse };
 
 Lane choose_lane(const RpcRequest& request) {
+  if (request.needs_new_connection) return Lane::kSingleUse;
   if (request.payload) return Lane::kUpload;
   return request.response_buffer ? Lane::kDownload : Lane::kSmall;
 }
@@ -49,6 +50,7 @@ class RpcClient::Pool {
       sessions.push_back(session);
     }
     session->start_call(std::move(call));
+    if (lane == Lane::kSingleUse) session->retire();
   }
 
   void close() {

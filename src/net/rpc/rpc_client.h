@@ -32,6 +32,8 @@ struct RpcRequest {
   Buffer response_buffer;
   // Covers the whole call, connecting and queueing included.
   std::chrono::milliseconds timeout{60'000};
+  // The call gets a connection of its own, so that no stall of an earlier call delays it.
+  bool needs_new_connection = false;
 };
 
 struct RpcResponse {

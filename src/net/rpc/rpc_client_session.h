@@ -30,6 +30,7 @@ class RpcClientSession final : public ConnectionHandler, public std::enable_shar
 
   void connect();
   bool is_retired() const { return is_retired_; }
+  void retire() { is_retired_ = true; }
   void start_call(OutgoingCall call);
 
   // Closes the connection, and ends all calls with `error`.

@@ -92,6 +92,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const std::string& get_peer_name() const { return peer_name_; }
   std::uint64_t get_received_byte_count() const { return received_byte_count_; }
   std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
+  bool is_resolving() const { return setup_ && !socket_.is_open(); }
   // Returns whether a frame is partly read, or one with a payload is queued.
   bool is_busy() const;
   // Like is_busy(), but not while reading waits for receive_payload().

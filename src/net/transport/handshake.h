@@ -11,7 +11,7 @@ namespace pipesort::net {
 
 inline constexpr std::uint16_t kProtocolVersion = 5;
 
-enum class Service : std::uint8_t { kChannel = 1, kRpc = 2, kExchange = 3 };
+enum class Service : std::uint8_t { kChannel = 1, kRpc = 2, kExchange = 3, kProbe = 4 };
 
 // What a client asks the listener for.
 struct ServiceRequest {

@@ -47,6 +47,15 @@ class Network:
         finally:
             self.call_method("add_to_block_counts", links, -1)
 
+    @contextmanager
+    def stall(self, *links):
+        """Like block(), but only for the connections that exist now, as if each were in TCP's backoff."""
+        self.call_method("set_stalled", links, True)
+        try:
+            yield
+        finally:
+            self.call_method("set_stalled", links, False)
+
     def corrupt(self, link):
         """Inverts one byte in the next large read from `link`."""
         self.call_method("corrupt_next_read", link)

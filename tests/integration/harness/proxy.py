@@ -54,6 +54,9 @@ class Proxies:
         self.changed = asyncio.Condition()
         self.block_counts = Counter()
         self.links_to_corrupt = set()
+        self.connection_count = 0
+        # By link: the connections up to this number deliver nothing.
+        self.stalled_connection_numbers = Counter()
         # The event loop keeps only weak references to tasks.
         self.tasks = set()
 
@@ -68,6 +71,12 @@ class Proxies:
         async with self.changed:
             for link in links:
                 self.block_counts[tuple(link)] += increment
+            self.changed.notify_all()
+
+    async def set_stalled(self, links, is_stalled):
+        async with self.changed:
+            for link in links:
+                self.stalled_connection_numbers[tuple(link)] = self.connection_count if is_stalled else 0
             self.changed.notify_all()
 
     async def corrupt_next_read(self, link):
@@ -95,6 +104,7 @@ class Proxies:
         return self.worker_index_by_target.get(target, CLIENTS)
 
     async def serve_connection(self, address, endpoint, downstream):
+        self.connection_count = number = self.connection_count + 1
         with downstream, socket.socket() as upstream, suppress(OSError):
             initiator = self.find_initiator(downstream)
             upstream.setblocking(False)
@@ -102,26 +112,29 @@ class Proxies:
             for connection in (downstream, upstream):
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             await asyncio.gather(
-                self.forward_bytes(downstream, upstream, (initiator, endpoint)),
-                self.forward_bytes(upstream, downstream, (endpoint, initiator)),
+                self.forward_bytes(downstream, upstream, (initiator, endpoint), number),
+                self.forward_bytes(upstream, downstream, (endpoint, initiator), number),
             )
 
-    async def forward_bytes(self, source, destination, link):
+    async def forward_bytes(self, source, destination, link, number):
         loop = asyncio.get_running_loop()
         with suppress(OSError):
             while data := await loop.sock_recv(source, BUFFER_BYTES):
-                await self.wait_until_unblocked(link)
+                await self.wait_until_unblocked(link, number)
                 await loop.sock_sendall(destination, self.apply_corruption(link, data))
                 # Calls on ready sockets do not suspend, so one busy connection would starve the others.
                 await asyncio.sleep(0)
-        await self.wait_until_unblocked(link)
+        await self.wait_until_unblocked(link, number)
         for connection in (source, destination):
             with suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
 
-    async def wait_until_unblocked(self, link):
+    async def wait_until_unblocked(self, link, number):
+        def is_unblocked():
+            return self.block_counts[link] == 0 and number > self.stalled_connection_numbers[link]
+
         async with self.changed:
-            await self.changed.wait_for(lambda: self.block_counts[link] == 0)
+            await self.changed.wait_for(is_unblocked)
 
     def apply_corruption(self, link, data):
         if link not in self.links_to_corrupt or len(data) < MIN_CORRUPTED_READ_BYTES:
