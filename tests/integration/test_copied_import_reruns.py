@@ -1,10 +1,12 @@
 """A repeated import with parity notices every file that it has not copied, and never shrinks to a remainder."""
 
 import shutil
+import signal
 import uuid
 
 import pytest
 
+from harness.mounts import mount_bindfs, requires_fuse
 from harness.program import EXIT_REFUSED
 from harness.records import assert_same_records, make_records
 
@@ -85,3 +87,47 @@ def test_files_of_a_dead_or_replaced_machine_do_not_count_as_withdrawn(start_clu
     (disk / "pipesort-disk").unlink()
     cluster.start()
     assert cluster.run_json(*command)["job_id"] == command[-1]
+
+
+def add_import_root(cluster, node_index, root):
+    cluster.configure("worker", node_index, import_roots=[str(cluster.list_disks(node_index)[0] / "import"), str(root)])
+    cluster.restart("worker", node_index)
+
+
+def test_missing_import_root_neither_fails_a_rerun_nor_hides_a_correction(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1)
+    (tmp_path / "root/night").mkdir(parents=True)
+    (tmp_path / "root/night/part-6").write_bytes(make_records(10))
+    add_import_root(cluster, 0, tmp_path / "root")
+    paths = deliver_files(cluster, "night")
+    command = import_night(cluster)
+    shutil.rmtree(tmp_path / "root")
+    assert cluster.run_json(*command)["job_id"] == command[-1]
+    paths[0].write_bytes(make_records(10))
+    command.remove("--retry-failed")
+    assert "changed on worker worker-0" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_correction_is_noticed_on_a_worker_with_a_failed_disk(start_cluster):
+    cluster = start_cluster(nodes=3, disks=2)
+    paths = deliver_files(cluster, "night")
+    command = import_night(cluster)
+    (cluster.list_disks(0)[1] / "pipesort-disk").unlink()
+    cluster.restart("worker", 0)
+    assert cluster.list_nodes()["worker-0"]["disks"][1]["failure"]
+    assert cluster.run_json(*command)["job_id"] == command[-1]
+    paths[0].write_bytes(make_records(10))
+    command.remove("--retry-failed")
+    assert "changed on worker worker-0" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+
+
+@requires_fuse
+def test_hung_import_root_does_not_fail_a_rerun(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1)
+    (tmp_path / "backing").mkdir()
+    with mount_bindfs(tmp_path / "backing", tmp_path / "root") as daemon:
+        add_import_root(cluster, 0, tmp_path / "root")
+        deliver_files(cluster, "night")
+        command = import_night(cluster)
+        daemon.send_signal(signal.SIGSTOP)
+        assert cluster.run_json(*command)["job_id"] == command[-1]

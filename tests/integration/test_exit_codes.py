@@ -1,8 +1,10 @@
 """Exit code 0 means that the command's own effect holds, 5 that it is unknown, and any other that it has none."""
 
+import http.client
 import json
 import signal
 import threading
+from contextlib import closing
 
 import pytest
 
@@ -216,4 +218,14 @@ def test_route_without_a_request_document_refuses_fields(cluster, method, path):
     cluster.put_bytes("data", RECORDS)
     response = Api(cluster).request(method, path, {"dataset_id": "0000000000000001"})
     assert response.status == 400 and "dataset_id" in response.text
+    assert "data" in cluster.list_datasets()
+
+
+def test_chunked_body_of_a_removal_is_not_ignored(cluster):
+    cluster.put_bytes("data", RECORDS)
+    api, document = Api(cluster), b'{"dataset_id": "0000000000000001"}'
+    headers = {"Authorization": f"Bearer {api.token}", "Transfer-Encoding": "chunked"}
+    with closing(http.client.HTTPConnection(api.address)) as connection:
+        connection.request("DELETE", "/v1/datasets/data", b"%x\r\n%s\r\n0\r\n\r\n" % (len(document), document), headers)
+        assert connection.getresponse().status == 400
     assert "data" in cluster.list_datasets()

@@ -29,7 +29,9 @@ std::size_t count_source_files(const pb::Manifest& manifest) {
 
 // Returns whether `listings` would have `files` if they existed.
 bool is_covered_by_listings(const pb::SourceFiles& files, const TaskOutcomes& listings, const WorkerMap& workers) {
-  const auto is_complete = [](const TaskOutcomes::value_type& entry) { return entry.second.has_succeeded(); };
+  const auto is_complete = [](const TaskOutcomes::value_type& entry) {
+    return entry.second.has_succeeded() && !entry.second.report.dataset_result().has_skipped_roots();
+  };
   if (files.worker().empty()) return std::ranges::any_of(listings, is_complete);
   const auto listing = listings.find(files.worker());
   return listing != listings.end() && is_complete(*listing) && workers.contains(files.worker()) &&

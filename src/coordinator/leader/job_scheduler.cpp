@@ -208,16 +208,36 @@ JobRunner* JobScheduler::choose_victim(const JobRunner& job) const {
   return victim;
 }
 
+std::map<const JobRunner*, JobRunner*> JobScheduler::find_next_jobs() const {
+  std::vector<JobRunner*> jobs = jobs_;
+  std::ranges::sort(jobs, {}, [](const JobRunner* job) { return job->get_record().sequence(); });
+  std::map<const JobRunner*, JobRunner*> next_jobs;
+  std::map<std::string, JobRunner*> next_jobs_by_output;
+  for (JobRunner* job : jobs) {
+    JobRunner* next_job = job->is_waiting_for_budget() && is_eligible(*job) ? job : nullptr;
+    for (const std::string& name : job->get_record().pending_names()) {
+      if (next_job == nullptr && next_jobs_by_output.contains(name)) next_job = next_jobs_by_output.at(name);
+    }
+    if (next_job == nullptr) continue;
+    next_jobs[job] = next_job;
+    next_jobs_by_output.try_emplace(get_request_names(job->get_request()).output, next_job);
+  }
+  return next_jobs;
+}
+
 bool JobScheduler::preempt_for_deadline() {
   if (std::ranges::any_of(jobs_, &JobRunner::is_suspending)) return false;
+  std::map<const JobRunner*, JobRunner*> next_jobs;
   std::map<const JobRunner*, QueueWait> waits;
   for (JobRunner* job : jobs_) {
-    if (job->get_request().deadline_seconds() == 0 || !job->is_waiting_for_budget() || !is_eligible(*job)) continue;
-    JobRunner* const victim = choose_victim(*job);
+    if (job->get_request().deadline_seconds() == 0 || !job->is_waiting_for_budget()) continue;
+    if (next_jobs.empty()) next_jobs = find_next_jobs();
+    if (next_jobs.empty()) return false;
+    JobRunner* const victim = next_jobs.contains(job) ? choose_victim(*next_jobs.at(job)) : nullptr;
     if (victim == nullptr) continue;
     if (waits.empty()) waits = estimate_waits();
     if (!would_miss_deadline(job->get_status(waits.at(job)))) continue;
-    job->mark_urgent();
+    next_jobs.at(job)->mark_urgent();
     victim->preempt(job->get_job_id());
     return true;
   }

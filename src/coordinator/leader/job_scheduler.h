@@ -36,6 +36,8 @@ class JobScheduler {
   std::optional<pb::MemoryBudget> find_free_budget(const JobRunner& job, std::optional<std::size_t> demand_bytes) const;
   // Returns a job of lower rank without which `job` could run, or null.
   JobRunner* choose_victim(const JobRunner& job) const;
+  // Returns for each job the one that needs a budget first: itself, or one for whose output it waits. It may have none.
+  std::map<const JobRunner*, JobRunner*> find_next_jobs() const;
   bool preempt_for_deadline();
   bool move_repair_to_reserve();
   bool is_large_job_waiting() const;

@@ -13,6 +13,8 @@ using Reason = std::optional<std::string>;
 // A submitter that is still there repeats its call within these times.
 constexpr double kPendingExpirySeconds = 15;
 constexpr double kFinishedExpirySeconds = 1;
+// An import root counts as hung once no listing of a check has advanced for this long.
+constexpr double kListingTimeoutSeconds = 20;
 
 std::uint64_t get_source_fingerprint(const pb::DatasetHeader& header, const std::string& worker) {
   const auto entry = header.source_fingerprints().find(worker);
@@ -40,15 +42,17 @@ Reason check_copied_import(const pb::ImportRequest& earlier, const pb::ImportReq
   return compare_source_files(earlier, has_other_expectation, output, outcomes, workers);
 }
 
-// Asks only the workers that can list all their files.
+// Asks the live workers for the files that they can list.
 TaskSpecs plan_copied_import_check(pb::ImportRequest request, const WorkerMap& workers) {
   const auto addressed_workers = std::exchange(*request.mutable_workers(), {});
   for (const auto& [name, worker] : workers) {
     const bool is_addressed = addressed_workers.empty() || std::ranges::count(addressed_workers, name) > 0;
-    const bool has_all_disks = std::ranges::all_of(worker.disks, &std::string::empty, &pb::DiskStatus::failure);
-    if (is_addressed && worker.is_live && has_all_disks) request.add_workers(name);
+    if (is_addressed && worker.is_live) request.add_workers(name);
   }
-  return request.workers().empty() ? TaskSpecs() : plan_import_listing(request, workers);
+  if (request.workers().empty()) return {};
+  TaskSpecs specs = plan_import_listing(request, workers);
+  for (auto& [worker, spec] : specs) spec.mutable_list()->set_skips_unusable_roots(true);
+  return specs;
 }
 
 Reason check_import(const pb::ImportRequest& request, const pb::DatasetHeader& output, const TaskOutcomes& outcomes) {
@@ -128,8 +132,11 @@ void add_imported_replicas(const pb::Manifest& manifest, const Membership& membe
 
 Reason check_imported_replicas(const TaskOutcomes& outcomes) {
   const std::vector<ReplicaFailure> failures = list_replica_failures(outcomes);
-  if (failures.empty()) return std::nullopt;
-  return "its input has changed: " + attribute_error(failures.front().worker, failures.front().message);
+  if (!failures.empty()) return "its input has changed: " + failures.front().message;
+  if (const std::string failure = describe_first_failure(outcomes); !failure.empty()) {
+    throw UnavailableError("the imported input of the earlier job could not be checked: {}", failure);
+  }
+  return std::nullopt;
 }
 
 // A new attempt would wait for such a writer, and read its result.
@@ -224,6 +231,8 @@ ResultChecker::Check& ResultChecker::start_check(const CheckKey& key, const pb::
   TaskSpecs specs = plan_tasks(job);
   Check& check = checks_[key];
   check.job_id = job.status().job_id();
+  check.needs_all_answers = !job.status().request().import().parity();
+  check.progress_seconds = cluster_.term.get_seconds();
   for (auto& [worker, dataset_spec] : specs) {
     pb::TaskSpec spec;
     spec.set_job_id(check.job_id);
@@ -236,14 +245,36 @@ ResultChecker::Check& ResultChecker::start_check(const CheckKey& key, const pb::
 }
 
 void ResultChecker::handle_report(const CheckKey& key, const std::string& worker, const pb::TaskReport& report) {
-  if (report.state() == pb::TaskReport::running) return;
   Check& check = checks_.at(key);
-  check.outcomes.at(worker).report = report;
-  check.running_task_ids.erase(report.task_id());
-  cluster_.tasks.release_task(report.task_id());
+  pb::TaskReport& latest_report = check.outcomes.at(worker).report;
+  const bool has_ended = report.state() != pb::TaskReport::running;
+  if (has_ended || report.processed_bytes() != latest_report.processed_bytes()) {
+    check.progress_seconds = cluster_.term.get_seconds();
+  }
+  latest_report = report;
+  if (has_ended) end_task(check, report.task_id());
+}
+
+void ResultChecker::end_task(Check& check, TaskId task_id) {
+  check.running_task_ids.erase(task_id);
+  cluster_.tasks.release_task(task_id);
   if (!check.running_task_ids.empty()) return;
   check.expiry_seconds = cluster_.term.get_seconds() + kFinishedExpirySeconds;
   cluster_.term.environment.notify_job_changed(check.job_id);
+}
+
+void ResultChecker::end_hung_listings(Check& check) {
+  if (check.needs_all_answers || check.running_task_ids.empty() ||
+      cluster_.term.get_seconds() - check.progress_seconds < kListingTimeoutSeconds) {
+    return;
+  }
+  for (const auto& [worker, outcome] : check.outcomes) {
+    if (outcome.report.state() != pb::TaskReport::running) continue;
+    cluster_.term.record_event(check.job_id, "listing_timeout",
+                               fmt::format("worker {} has not listed its input files within timeout_seconds={}", worker,
+                                           kListingTimeoutSeconds));
+  }
+  while (!check.running_task_ids.empty()) end_task(check, *check.running_task_ids.begin());
 }
 
 bool ResultChecker::is_pending(const pb::JobRequest& request) const {
@@ -253,7 +284,8 @@ bool ResultChecker::is_pending(const pb::JobRequest& request) const {
 
 void ResultChecker::handle_tick() {
   std::vector<CheckKey> expired_keys;
-  for (const auto& [key, check] : checks_) {
+  for (auto& [key, check] : checks_) {
+    end_hung_listings(check);
     if (check.expiry_seconds < cluster_.term.get_seconds()) expired_keys.push_back(key);
   }
   for (const CheckKey& key : expired_keys) erase_check(key);

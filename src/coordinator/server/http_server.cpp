@@ -96,6 +96,10 @@ RequestBody read_body(std::size_t max_size, const httplib::Request& request, con
                       std::counting_semaphore<>& large_body_slots) {
   // Without these headers there is no body, but cpp-httplib would read until the connection closes.
   if (!request.has_header("Content-Length") && !request.has_header("Transfer-Encoding")) return {};
+  // cpp-httplib would skip the body.
+  if (request.method == "DELETE" && !request.has_header("Content-Length")) {
+    throw InvalidInputError("the body of a DELETE request needs the header Content-Length");
+  }
   if (request.is_multipart_form_data()) throw InvalidInputError("the request body must be JSON, not multipart");
   RequestBody body;
   std::size_t size = 0;

@@ -79,6 +79,17 @@ TEST_F(JobSchedulerTest, DeadlinePreemptsOnlyIfItWouldBeMissed) {
   expect_success("relaxed", /*preemption_count=*/1);
 }
 
+TEST_F(JobSchedulerTest, DeadlinePreemptsForTheWriterOfItsInput) {
+  expect_success(submit_sort("history", "input").job_id());
+  start_sort_until(pb::RoundProgress::exchange);
+  pb::JobRequest merge = make_sort_request("merge", "history", "history");
+  merge.mutable_sort()->set_replace(true);
+  get_leader().submit_job(merge);
+  submit_sort("urgent", "history", 2, /*deadline_seconds=*/0.1);
+  expect_success("urgent");
+  expect_success("sort", /*preemption_count=*/1);
+}
+
 TEST_F(JobSchedulerTest, SortThatWaitsForInputHoldsNothing) {
   cluster_.run_job(make_generate_request("replicated", 1000, /*replica_count=*/2));
   start_sort_until(pb::RoundProgress::exchange);
