@@ -21,6 +21,16 @@ std::string get_selected_command_path(const CLI::App& app) {
   return app.get_name() + (selected.empty() ? "" : " " + get_selected_command_path(*selected.front()));
 }
 
+// CLI11 reads [a,b] as a list, ++ as the end of a command, and `--name=` as an option whose value follows. A trailing
+// NUL, which no real argument can contain, keeps such an argument literal.
+std::string escape_argument(const std::string& argument) {
+  const bool is_special = (argument.starts_with('[') && argument.ends_with(']')) || argument == "++" ||
+                          (argument.starts_with("--") && argument.ends_with('='));
+  return is_special ? argument + '\0' : argument;
+}
+
+std::string unescape_value(const std::string& value) { return value.substr(0, value.find('\0')); }
+
 }  // namespace
 
 Option Option::require() const { return Option(option_->required()); }
@@ -43,7 +53,7 @@ Option Command::add_option(const std::string& name, const std::string& value_nam
                            const ValueHandler& handle_value) const {
   const CLI::callback_t handle_values = [name, handle_value](const CLI::results_t& values) {
     try {
-      for (const std::string& value : values) handle_value(value);
+      for (const std::string& value : values) handle_value(unescape_value(value));
     } catch (const InvalidInputError& error) {
       throw InvalidInputError("{}: {}", name, error.what());
     }
@@ -95,8 +105,11 @@ void run_command_line(int argument_count, const char* const* arguments,
   // Subcommands inherit the maximum, so that a dataset may have the name of a command.
   app.require_subcommand(0, 1);
   declare_commands(Command(&app));
+  std::vector<std::string> reversed_arguments;
+  for (int index = argument_count - 1; index > 0; --index)
+    reversed_arguments.push_back(escape_argument(arguments[index]));
   try {
-    app.parse(argument_count, arguments);
+    app.parse(reversed_arguments);
   } catch (const CLI::Success& request) {
     app.exit(request);
     return;

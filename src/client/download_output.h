@@ -30,6 +30,8 @@ class DownloadOutput {
   std::filesystem::path path_;
   std::filesystem::path temporary_path_;
   FileDescriptor descriptor_;
+  // The file gets `temporary_path_` only in commit().
+  bool is_anonymous_ = false;
   // The kernel serializes buffered writes of a file anyway, but with a lock on which the waiting threads spin.
   mutable Mutex mutex_;
 };

@@ -1,8 +1,8 @@
 #include "client/record_selection.h"
 
 #include <algorithm>
-#include <unordered_set>
 
+#include "client/key_lines.h"
 #include "util/concurrency/parallel.h"
 #include "util/error.h"
 
@@ -12,7 +12,6 @@ namespace {
 constexpr std::size_t kSearchThreadCount = 64;
 // Further records are read again when they are written.
 constexpr std::size_t kMaxHeldBytes = 256 * kMiB;
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 // Removes the text up to the first `separator` and that separator, and returns that text.
 std::string_view take_until(std::string_view& text, char separator) {
@@ -31,19 +30,14 @@ KeyQuery parse_key_line(std::string_view line, int field_count, bool is_hex) {
   return query;
 }
 
-std::vector<KeyRange> resolve_ranges(const pb::DatasetHeader& header, const DownloadOptions& options) {
+std::vector<KeyRange> resolve_ranges(const pb::DatasetHeader& header, const DownloadOptions& options,
+                                     const std::vector<KeyLine>& lines) {
   if (!options.key_lines) return {KeyRange(header, options.query)};
   if (options.query != KeyQuery{.is_hex = options.query.is_hex}) {
     throw InvalidInputError("--keys-from excludes --equals, --prefix, --from, --to, --from-key and --to-key");
   }
-  std::string_view text = *options.key_lines;
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   std::vector<KeyRange> ranges;
-  std::unordered_set<std::string_view> lines;
-  for (std::size_t line_number = 1; !text.empty(); ++line_number) {
-    std::string_view line = take_until(text, '\n');
-    if (line.ends_with('\r')) line.remove_suffix(1);
-    if (line.empty() || !lines.insert(line).second) continue;
+  for (const auto& [line_number, line] : lines) {
     try {
       ranges.emplace_back(header, parse_key_line(line, header.key_size(), options.query.is_hex));
     } catch (const InvalidInputError& error) {
@@ -51,6 +45,14 @@ std::vector<KeyRange> resolve_ranges(const pb::DatasetHeader& header, const Down
     }
   }
   return ranges;
+}
+
+// A key without records is no error, unless the line is likely to have missed them by its spelling.
+void check_unmatched_line(const KeyLine& line, int field_count) {
+  const std::optional<std::string_view> description = find_stray_characters(line.text, field_count);
+  if (!description) return;
+  throw InvalidInputError("--keys-from: line {} matches no record, and has {}; if that is part of the key, use --hex",
+                          line.number, *description);
 }
 
 // Two ranges are disjoint, unless one key is a prefix or another spelling of the other.
@@ -74,12 +76,14 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const Dow
     throw InvalidInputError("partition={} does not exist: dataset {} has partition_count={}", *options.partition_index,
                             options.name, manifest.partitions_size());
   }
-  const std::vector<KeyRange> ranges = resolve_ranges(manifest.header(), options);
+  const std::vector<KeyLine> lines = options.key_lines ? split_key_lines(*options.key_lines) : std::vector<KeyLine>();
+  const std::vector<KeyRange> ranges = resolve_ranges(manifest.header(), options, lines);
   KeySearch search(manifest, fetch_records);
   std::vector<FoundRecords> selection;
   std::size_t held_bytes = 0;
   Mutex mutex;
   const auto search_range = [&](const KeyRange& range, const std::stop_token& thread_stop) {
+    bool has_records = false;
     for (int index = 0; index < manifest.partitions_size(); ++index) {
       if (options.partition_index && std::cmp_not_equal(index, *options.partition_index)) continue;
       FoundRecords found = search.find_records(range, index, thread_stop);
@@ -87,14 +91,17 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const Dow
       const MutexLock lock(mutex);
       held_bytes += found.content.size();
       selection.push_back(held_bytes <= kMaxHeldBytes ? std::move(found) : FoundRecords{found.range});
+      has_records = true;
     }
+    return has_records;
   };
   // Concurrent searches are far apart in the list, so that they use different disks even if it is sorted.
   const std::size_t thread_count = std::min(kSearchThreadCount, ranges.size());
   const std::size_t distance = divide_rounding_up(ranges.size(), kSearchThreadCount);
   const auto search_position = [&](std::size_t position, const std::stop_token& thread_stop) {
     const std::size_t index = position % thread_count * distance + position / thread_count;
-    if (index < ranges.size()) search_range(ranges[index], thread_stop);
+    if (index >= ranges.size() || search_range(ranges[index], thread_stop)) return;
+    if (!lines.empty()) check_unmatched_line(lines[index], manifest.header().key_size());
   };
   run_in_parallel(thread_count * distance, thread_count, search_position, stop);
   sort_and_remove_nested(selection);

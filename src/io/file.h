@@ -65,6 +65,7 @@ class File {
   void link(const std::filesystem::path& path);
 
   FileStatus get_status() const { return read_status(descriptor_, path_); }
+  int get_descriptor() const { return descriptor_.get(); }
   const std::filesystem::path& get_path() const { return path_; }
   // Unique among all files that this process ever opens.
   std::uint64_t get_id() const { return id_; }

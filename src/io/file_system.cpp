@@ -42,6 +42,16 @@ int FileSystem::rename(const Path& old_path, const Path& new_path) {
   return ::rename(old_path.c_str(), new_path.c_str());
 }
 
+int FileSystem::rename_exclusively(const Path& old_path, const Path& new_path) {
+  return ::renameat2(AT_FDCWD, old_path.c_str(), AT_FDCWD, new_path.c_str(), RENAME_NOREPLACE);
+}
+
+int FileSystem::fchmod(int descriptor, mode_t mode) { return ::fchmod(descriptor, mode); }
+
+int FileSystem::fchown(int descriptor, uid_t user_id, gid_t group_id) {
+  return ::fchown(descriptor, user_id, group_id);
+}
+
 int FileSystem::link(int descriptor, const Path& path) {
   const std::string source = fmt::format("/proc/self/fd/{}", descriptor);
   return ::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW);

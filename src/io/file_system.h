@@ -45,9 +45,13 @@ class FileSystem {
   virtual int rmdir(const Path& path);
   virtual int unlink(const Path& path);
   virtual int rename(const Path& old_path, const Path& new_path);
+  // Fails with EEXIST if `new_path` exists.
+  virtual int rename_exclusively(const Path& old_path, const Path& new_path);
   // Gives the open file `descriptor` the name `path`.
   virtual int link(int descriptor, const Path& path);
   virtual int chmod(const Path& path, mode_t mode);
+  virtual int fchmod(int descriptor, mode_t mode);
+  virtual int fchown(int descriptor, uid_t user_id, gid_t group_id);
 
   virtual int stat(const Path& path, struct stat& status);
   virtual int lstat(const Path& path, struct stat& status);

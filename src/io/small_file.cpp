@@ -1,5 +1,7 @@
 #include "io/small_file.h"
 
+#include <poll.h>
+
 #include <array>
 
 #include "io/paths.h"
@@ -8,18 +10,25 @@
 namespace pipesort::io {
 namespace {
 
+// Follows a failed call. An inherited pipe or socket may have O_NONBLOCK. Returns false after any other error.
+bool wait_until_ready(const FileDescriptor& file, std::int16_t events) {
+  pollfd request{.fd = file.get(), .events = events};
+  return errno == EAGAIN && TEMP_FAILURE_RETRY(::poll(&request, 1, -1)) > 0;
+}
+
+}  // namespace
+
 std::string read_until_end(const FileDescriptor& file, const std::filesystem::path& path) {
   std::string contents;
   std::array<char, 16384> block{};
   while (true) {
     const ssize_t read_bytes = get_file_system().read(file.get(), std::as_writable_bytes(std::span(block)));
+    if (read_bytes < 0 && wait_until_ready(file, POLLIN)) continue;
     if (read_bytes < 0) throw_errno("read", path);
     if (read_bytes == 0) return contents;
     contents.append(block.data(), static_cast<std::size_t>(read_bytes));
   }
 }
-
-}  // namespace
 
 std::string read_small_file(const std::filesystem::path& path) {
   const FileDescriptor file = get_file_system().open(path, O_RDONLY, 0);
@@ -62,6 +71,7 @@ std::string read_file_range(const std::filesystem::path& path, std::uint64_t off
 void write_fully(const FileDescriptor& file, const std::filesystem::path& path, std::string_view contents) {
   while (!contents.empty()) {
     const ssize_t written_bytes = get_file_system().write(file.get(), std::as_bytes(std::span(contents)));
+    if (written_bytes < 0 && wait_until_ready(file, POLLOUT)) continue;
     if (written_bytes < 0) throw_errno("write", path);
     contents.remove_prefix(static_cast<std::size_t>(written_bytes));
   }

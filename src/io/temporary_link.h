@@ -15,6 +15,12 @@ class TemporaryLink {
   ~TemporaryLink() { get_file_system().unlink(path_); }
 
   void rename_to(const std::filesystem::path& path) const { rename_path(path_, path); }
+  // Returns false if `path` exists.
+  bool try_rename_exclusively(const std::filesystem::path& path) const {
+    if (get_file_system().rename_exclusively(path_, path) == 0) return true;
+    if (errno != EEXIST) throw_errno("create", path);
+    return false;
+  }
 
  private:
   const std::filesystem::path path_;

@@ -68,18 +68,32 @@ double read_float(KeyType type, std::string_view value) {
   return std::bit_cast<double>(is_big_endian ? be64toh(bits) : le64toh(bits));
 }
 
-int compare_floats(double left, double right) {
+template <typename Float>
+int compare_floats(Float left, Float right) {
   if (std::isunordered(left, right)) return compare_scalars(std::isnan(left), std::isnan(right));
   return compare_scalars(left, right);
 }
 
-std::optional<double> parse_float(std::string_view number, std::size_t length) {
+template <typename Float>
+std::optional<long double> convert_float(std::string_view number) {
+  Float value = 0;
+  const auto [end, error] = std::from_chars(number.begin(), number.end(), value);
+  return error == std::errc{} && end == number.end() ? std::optional<long double>(value) : std::nullopt;
+}
+
+// Returns the value of `length` bytes that agrees with `number` in all of its digits, as the nearest one does for 0.1.
+// If there is none, as for 16777217 in four bytes, the result lies between two such values.
+std::optional<long double> parse_float(std::string_view number, std::size_t length) {
   if (number.starts_with('+') && !number.starts_with("+-")) number.remove_prefix(1);
-  const auto parse = [&](auto value) {
-    const auto [end, error] = std::from_chars(number.begin(), number.end(), value);
-    return error == std::errc{} && end == number.end() ? std::optional<double>(value) : std::nullopt;
-  };
-  return length == sizeof(float) ? parse(0.0F) : parse(0.0);
+  const std::optional<long double> nearest =
+      length == sizeof(float) ? convert_float<float>(number) : convert_float<double>(number);
+  if (!nearest || !std::isfinite(*nearest) || *nearest == 0) return nearest;
+  const std::string_view mantissa = number.substr(0, number.find_first_of("eE"));
+  const auto digit_count = std::ranges::count_if(mantissa.substr(mantissa.find_first_of("123456789")), is_digit);
+  const std::optional<long double> exact = convert_float<long double>(number);
+  return convert_float<long double>(fmt::format("{:.{}g}", static_cast<double>(*nearest), digit_count)) == exact
+             ? nearest
+             : exact;
 }
 
 // Decimal numbers of all three types.
@@ -331,7 +345,8 @@ bool is_blank_value(std::string_view value) {
 }
 
 int compare_with_number(KeyType type, std::string_view value, std::string_view number) {
-  if (is_float(type)) return compare_floats(read_float(type, value), parse_float(number, value.size()).value_or(NAN));
+  if (is_float(type))
+    return compare_floats<long double>(read_float(type, value), parse_float(number, value.size()).value_or(NAN));
   const auto compare_text = [&](std::string_view text) {
     return compare_decimals(parse_decimal(text), parse_decimal(number));
   };

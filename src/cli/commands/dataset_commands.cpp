@@ -5,6 +5,7 @@
 #include "cli/progress_line.h"
 #include "cli/text_output.h"
 #include "client/download.h"
+#include "io/output_path.h"
 #include "io/small_file.h"
 #include "util/error.h"
 #include "util/json.h"
@@ -24,8 +25,9 @@ record::Tally download_with_progress(Context& context, client::DownloadOptions o
 }
 
 void run_get(Context& context, const client::DownloadOptions& options) {
-  const bool uses_stdout = options.output_path == "-";
-  if (uses_stdout && context.is_json()) throw InvalidInputError("--json and FILE=- both need stdout");
+  const bool uses_stdout = io::is_standard_output(options.output_path);
+  if (uses_stdout && context.is_json())
+    throw InvalidInputError("--json and FILE={} both need stdout", options.output_path);
   const record::Tally tally = download_with_progress(context, options);
   if (uses_stdout) return;
   context.print_result(format_json(Json{{"record_count", tally.record_count}, {"checksum", tally.format_checksum()}}),
@@ -52,7 +54,7 @@ void add_lookup_options(Command command, client::KeyQuery& query) {
 
 std::string read_key_lines(const std::string& path) {
   try {
-    return io::read_small_file(path == "-" ? "/dev/stdin" : path);
+    return path == "-" ? io::read_until_end(FileDescriptor(::dup(STDIN_FILENO)), "stdin") : io::read_small_file(path);
   } catch (const IoError& error) {
     throw InvalidInputError("{}", error.what());
   }

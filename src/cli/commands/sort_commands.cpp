@@ -3,9 +3,9 @@
 #include "cli/job_runner.h"
 #include "cli/progress_line.h"
 #include "cli/text_output.h"
+#include "io/output_path.h"
 #include "io/paths.h"
 #include "sort/file/file_sort.h"
-#include "sort/file/file_targets.h"
 #include "util/cpu_count.h"
 #include "util/error.h"
 #include "util/json.h"
@@ -86,7 +86,7 @@ struct SortFileArguments {
 
 // If OUTPUT has been left out, as in `sort-file *.dat`, the last argument is an input.
 void refuse_existing_output(const sort::FileSortOptions& options) {
-  if (io::probe_file_type(options.output_path) != S_IFREG) return;
+  if (io::probe_file_type(options.output_path) != S_IFREG || io::resolve_output(options.output_path).stream) return;
   throw RefusedError("the last argument, {}, is OUTPUT and exists; add the missing OUTPUT, or pass --replace",
                      options.output_path.string());
 }
@@ -107,11 +107,12 @@ void run_sort_file(Context& context, const SortFileArguments& arguments) {
   sort::FileSortOptions options = arguments.options;
   require_input(options.input_paths.empty() ? "" : options.input_paths.front());
   if (!arguments.key.empty()) options.key = record::SortKeyFormat(options.record_size, arguments.key).get_fields();
-  const bool uses_stdout = sort::is_standard_output(options.output_path);
+  const bool uses_stdout = io::is_standard_output(options.output_path);
   if (uses_stdout && context.is_json()) {
     throw InvalidInputError("--json and OUTPUT={} both need stdout", options.output_path.string());
   }
-  if (!uses_stdout && !arguments.replace) refuse_existing_output(options);
+  options.may_replace_output = arguments.replace;
+  if (!arguments.replace) refuse_existing_output(options);
   const sort::FileSortResult result = sort_file_with_progress(context, options);
   if (uses_stdout) return;
   context.print_result(

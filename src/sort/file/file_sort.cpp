@@ -149,7 +149,7 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   threads.spawn("reread", [&](const std::stop_token& thread_stop) { reread_bytes = scanner.rescan(thread_stop); });
   threads.join();
   validate_tallies(input_tally, result.outputs.front());
-  if (output_file) output_file->commit(stop);
+  if (output_file) output_file->commit(options.may_replace_output, stop);
   return {result.outputs.front().tally, result.run_count,
           result.spilled_bytes,         reread_bytes,
           stopwatch.get_seconds(),      result.outputs.front().dropped.tally().record_count()};

@@ -23,6 +23,8 @@ struct FileSortOptions {
   std::vector<std::string> input_paths;
   // An existing file, or the target of a link, is replaced atomically, unless it is an input. "-" is standard output.
   std::filesystem::path output_path;
+  // If false, the sort is refused if a file has that name when the output is complete.
+  bool may_replace_output = true;
   std::size_t record_size = 100;
   // Skipped in the input, and not part of the output.
   std::uint64_t header_bytes = 0;

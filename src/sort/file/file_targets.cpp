@@ -5,28 +5,13 @@
 #include <cstdlib>
 #include <map>
 
+#include "io/output_path.h"
 #include "io/paths.h"
 
 namespace pipesort::sort {
 namespace {
 
 namespace fs = std::filesystem;
-
-bool is_stream(const fs::path& path) {
-  const mode_t type = io::probe_file_type(path);
-  return type != 0 && type != S_IFREG && type != S_IFDIR;
-}
-
-// Unlike canonical(), this also follows a link whose target does not exist yet.
-fs::path follow_links(const fs::path& link) {
-  constexpr int kMaxLinkCount = 40;
-  fs::path path = fs::absolute(link);
-  for (int count = 0; const std::optional<fs::path> target = io::get_file_system().readlink(path); ++count) {
-    if (count == kMaxLinkCount) throw InvalidInputError("output {} is a cycle of symbolic links", link.string());
-    path = path.parent_path() / *target;
-  }
-  return path;
-}
 
 void validate_directory(const fs::path& directory, std::string_view role) {
   if (io::probe_file_type(directory) != S_IFDIR) {
@@ -36,8 +21,6 @@ void validate_directory(const fs::path& directory, std::string_view role) {
 }
 
 }  // namespace
-
-bool is_standard_output(const fs::path& path) { return path == "-" || io::is_same_file(path, STDOUT_FILENO); }
 
 FileTargets resolve_file_targets(const std::vector<std::string>& input_paths, const fs::path& output_path,
                                  std::vector<fs::path> temp_directories) {
@@ -49,20 +32,12 @@ FileTargets resolve_file_targets(const std::vector<std::string>& input_paths, co
       throw InvalidInputError("output {} is the input file {}", output_path.string(), input_path);
     }
   }
-  FileTargets targets{.output_path = output_path, .temp_directories = std::move(temp_directories)};
+  io::OutputTarget output = io::resolve_output(output_path);
+  FileTargets targets{std::move(output.path), std::move(output.stream), std::move(temp_directories)};
   fs::path default_temp_directory;
-  if (is_standard_output(output_path) || is_stream(output_path)) {
-    targets.output_stream = is_standard_output(output_path) ? FileDescriptor(::dup(STDOUT_FILENO))
-                                                            : io::get_file_system().open(output_path, O_WRONLY, 0);
-    if (!targets.output_stream) {
-      throw InvalidInputError("cannot write output {}: {}", output_path.string(), describe_errno());
-    }
+  if (targets.output_stream) {
     default_temp_directory = io::find_temp_directory();
   } else {
-    targets.output_path = follow_links(output_path);
-    if (!targets.output_path.has_filename() || io::probe_file_type(targets.output_path) == S_IFDIR) {
-      throw InvalidInputError("output {} is a directory", output_path.string());
-    }
     default_temp_directory = targets.output_path.parent_path();
     validate_directory(default_temp_directory, "output directory");
   }

@@ -18,9 +18,6 @@ struct FileTargets {
   std::vector<std::filesystem::path> temp_directories;
 };
 
-// Returns whether `path` is "-" or another name of standard output.
-bool is_standard_output(const std::filesystem::path& path);
-
 // Runs lie by default beside an output file, and for a stream in $TMPDIR. Throws InvalidInputError if the output is an
 // input, or a directory is missing.
 FileTargets resolve_file_targets(const std::vector<std::string>& input_paths, const std::filesystem::path& output_path,

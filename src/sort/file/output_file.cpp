@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/output_path.h"
 #include "io/temporary_link.h"
 #include "util/random_id.h"
 
@@ -55,7 +56,7 @@ void OutputFile::write(std::uint64_t offset, MutableBytes bytes, Buffer owner) {
                                   .memory_owner = std::make_shared<Buffer>(std::move(owner))}));
 }
 
-void OutputFile::commit(const std::stop_token& stop) {
+void OutputFile::commit(bool may_replace, const std::stop_token& stop) {
   if (submitted_bytes_ % kIoAlignment != 0) {
     Buffer buffer = stripes_->acquire(stop);
     const MutableBytes padded_tail = buffer.get_bytes().first(kIoAlignment);
@@ -65,8 +66,13 @@ void OutputFile::commit(const std::stop_token& stop) {
   for (const io::DiskFuture& pending_write : writes_) pending_write.wait(stop);
   file_->truncate(submitted_bytes_);
   const io::TemporaryLink link(*file_, disk_.get_directory() / (".pipesort-" + format_id(generate_random_id())));
+  io::inherit_permissions(file_->get_descriptor(), options_.path);
   disk_.sync(file_, stop);
-  link.rename_to(options_.path);
+  if (may_replace) {
+    link.rename_to(options_.path);
+  } else if (!link.try_rename_exclusively(options_.path)) {
+    throw RefusedError("output {} has been created during the sort; --replace replaces it", options_.path.string());
+  }
   disk_.sync(io::File::open_directory(disk_.get_directory()));
 }
 

@@ -33,8 +33,9 @@ class OutputFile final : public OutputSink {
   Buffer acquire(const std::stop_token& stop) override;
   void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& stop) override;
 
-  // Syncs the file and atomically replaces options.path with it. Throws IoError and CancelledError.
-  void commit(const std::stop_token& stop);
+  // Syncs the file and atomically gives it the name options.path. Throws IoError, CancelledError, and RefusedError if
+  // that name exists and `may_replace` is false.
+  void commit(bool may_replace, const std::stop_token& stop);
 
  private:
   void write(std::uint64_t offset, MutableBytes bytes, Buffer owner);

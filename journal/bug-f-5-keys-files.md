@@ -1,0 +1,18 @@
+# F-5: `--keys-from` missed or added keys, and `--from=` took the next option
+
+**Found by.** An independent tester of the user's commands, which is a model.
+
+**Symptom.** Lists in UTF-16, with CR line ends or with a second byte order mark matched fewer records, with exit code
+0. `--keys-from -` read a redirected file from its start. `--from= --to=X` returned everything.
+
+**Cause.** Any bytes that fit a text field counted as a key without records. Stdin was opened again by path. CLI11
+treats `--from=` as `--from`.
+
+**Fix.** The three kinds of file are read correctly, stdin is duplicated, and an empty value stays empty. A line with
+quotes, extra tabs, a trailing separator or invisible characters is refused, but only if it matches no record.
+
+Refusing all such lines was rejected, because fixed-width keys can contain quotes. Removing the quotes would be a guess.
+
+**Cost.** An absent key that really has such characters needs `--hex`.
+
+**Tests.** The first four tests of test_lookup_arguments.py, which fail on 0.4.1.

@@ -1,0 +1,93 @@
+#include "io/output_path.h"
+
+#include <linux/limits.h>
+#include <sys/xattr.h>
+
+#include <charconv>
+
+#include "io/paths.h"
+
+namespace pipesort::io {
+namespace {
+
+// Returns N if `path` is /proc/self/fd/N, under any name of that directory.
+std::optional<int> find_own_descriptor(const std::filesystem::path& path) {
+  if (!is_same_file(path.parent_path(), "/proc/self/fd")) return std::nullopt;
+  const std::string name = path.filename();
+  int descriptor = -1;
+  const char* const end = name.data() + name.size();
+  return std::from_chars(name.data(), end, descriptor).ptr == end ? descriptor : -1;
+}
+
+// Unlike canonical(), this also follows a link whose target does not exist yet, and stops at a descriptor.
+std::filesystem::path follow_links(const std::filesystem::path& link) {
+  constexpr int kMaxLinkCount = 40;
+  std::filesystem::path path = std::filesystem::absolute(link);
+  for (int count = 0; !find_own_descriptor(path); ++count) {
+    const std::optional<std::filesystem::path> target = get_file_system().readlink(path);
+    if (!target) break;
+    if (count == kMaxLinkCount) throw InvalidInputError("output {} is a cycle of symbolic links", link.string());
+    path = path.parent_path() / *target;
+  }
+  return path;
+}
+
+// Only an inherited descriptor lacks FD_CLOEXEC. Any other belongs to a connection or a file of this program.
+FileDescriptor duplicate_inherited_descriptor(int descriptor, const std::filesystem::path& path) {
+  if (get_file_system().fcntl(descriptor, F_GETFD, 0) != 0) {
+    throw InvalidInputError("output {} is not an open descriptor", path.string());
+  }
+  return FileDescriptor(::dup(descriptor));
+}
+
+}  // namespace
+
+bool is_standard_output(const std::filesystem::path& path) {
+  return path == "-" || (is_same_file(path, STDOUT_FILENO) && !is_same_file(path, "/dev/null"));
+}
+
+OutputTarget resolve_output(const std::filesystem::path& path) {
+  if (is_standard_output(path)) return {path, duplicate_inherited_descriptor(STDOUT_FILENO, path)};
+  const std::filesystem::path target = follow_links(path);
+  const mode_t type = probe_file_type(path);
+  if (!target.has_filename() || type == S_IFDIR) throw InvalidInputError("output {} is a directory", path.string());
+  if (const std::optional<int> descriptor = find_own_descriptor(target)) {
+    return {path, duplicate_inherited_descriptor(*descriptor, path)};
+  }
+  if (type == 0 || type == S_IFREG) return {target, {}};
+  FileDescriptor stream = get_file_system().open(path, O_WRONLY, 0);
+  if (!stream) throw InvalidInputError("cannot write output {}: {}", path.string(), describe_errno());
+  return {path, std::move(stream)};
+}
+
+void inherit_permissions(int descriptor, const std::filesystem::path& replaced_path) {
+  constexpr const char* kAclName = "system.posix_acl_access";
+  struct stat status {};
+  if (get_file_system().stat(replaced_path, status) != 0) {
+    if (errno == ENOENT) return;
+    throw_errno("stat", replaced_path);
+  }
+  std::string acl(XATTR_SIZE_MAX, '\0');
+  const ssize_t acl_size = ::getxattr(replaced_path.c_str(), kAclName, acl.data(), acl.size());
+  const auto is_acl_absent = [] { return errno == ENODATA || errno == ENOTSUP; };
+  if (acl_size < 0 && !is_acl_absent()) throw_errno("read the ACL of", replaced_path);
+
+  // Only a privileged process can give a file to another user.
+  const bool has_group = get_file_system().fchown(descriptor, status.st_uid, status.st_gid) == 0 ||
+                         get_file_system().fchown(descriptor, -1, status.st_gid) == 0;
+  mode_t mode = status.st_mode & ACCESSPERMS;
+  if (!has_group) {
+    const mode_t common_bits = acl_size > 0 ? 0 : mode & (mode >> 3) & S_IRWXO;
+    mode = (mode & S_IRWXU) | (common_bits << 3) | common_bits;
+  }
+  // The new file may have an ACL from its directory.
+  const bool has_acl = has_group && acl_size > 0 ? ::fsetxattr(descriptor, kAclName, acl.data(), acl_size, 0) == 0
+                                                 : ::fremovexattr(descriptor, kAclName) == 0 || is_acl_absent();
+  if (!has_acl) throw_errno("keep the ACL of", replaced_path);
+  // A file system without modes, such as FAT, may refuse the call although the modes are equal.
+  struct stat new_status {};
+  if (get_file_system().fstat(descriptor, new_status) == 0 && (new_status.st_mode & ACCESSPERMS) == mode) return;
+  if (get_file_system().fchmod(descriptor, mode) != 0) throw_errno("keep the mode of", replaced_path);
+}
+
+}  // namespace pipesort::io

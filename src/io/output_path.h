@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+
+#include "util/file_descriptor.h"
+
+// The output that a user names on a command line.
+namespace pipesort::io {
+
+struct OutputTarget {
+  // Of a regular file, with symbolic links resolved. Otherwise as given.
+  std::filesystem::path path;
+  // Open if the output is a pipe, a device, or a descriptor of this process such as "-" or /dev/fd/3. Those are written
+  // in order, and never replaced.
+  FileDescriptor stream;
+};
+
+// Returns whether `path` is "-" or another name of standard output, other than /dev/null.
+bool is_standard_output(const std::filesystem::path& path);
+
+// Throws InvalidInputError if `path` is a directory, or a stream that cannot be opened.
+OutputTarget resolve_output(const std::filesystem::path& path);
+
+// Gives the file `descriptor` the owner, group, mode and ACL of the file at `replaced_path`, if there is one. If this
+// process may not set that group, the file gets only the permissions that every user had. Throws IoError.
+void inherit_permissions(int descriptor, const std::filesystem::path& replaced_path);
+
+}  // namespace pipesort::io

@@ -1,0 +1,66 @@
+"""A lookup returns the records that its user has asked for, however the keys were saved."""
+
+import socket
+import struct
+
+import pytest
+from harness.program import EXIT_INVALID_INPUT
+
+RECORDS = [f"{key:34}\n".encode() for key in ("41110001", "41110002", "41110003", "41110004")]
+KEYS = "41110002\n41110003\n"
+EXPECTED = b"".join(RECORDS[1:3])
+
+
+def create_sorted_dataset(cluster, records, key):
+    cluster.put_bytes("input", b"".join(records), "--record-size", len(records[0]), "--record-format", "binary")
+    cluster.run("sort", "input", "sorted", "--key", key)
+
+
+@pytest.fixture
+def card_cluster(cluster):
+    create_sorted_dataset(cluster, RECORDS, "0:34")
+    return cluster
+
+
+def test_keys_file_may_come_from_any_system(card_cluster):
+    windows_text = "\ufeff" + KEYS.replace("\n", "\r\n")
+    contents = [windows_text.encode(encoding) for encoding in ("utf-8", "utf-16-le", "utf-16-be")]
+    contents += [KEYS.replace("\n", "\r").encode(), KEYS.replace("4111", "\ufeff4111").encode()]
+    for content in contents:
+        assert card_cluster.run("get", "sorted", "-", "--keys-from", "-", stdin_bytes=content).stdout == EXPECTED
+
+
+def test_unmatched_key_with_stray_characters_is_refused(card_cluster):
+    lines = [line.encode() for line in ('"41110002"', "41110002\t", "41110002,", "41110002\u00a0", "4111\r0002")]
+    for line in [*lines, "41110002".encode("utf-16-le")]:
+        options = {"stdin_bytes": b"absent\n" + line, "expected_exit_code": EXIT_INVALID_INPUT}
+        error = card_cluster.run("get", "sorted", "-", "--keys-from", "-", **options).stderr
+        assert "line 2" in error and "4111" not in error
+
+
+def test_keys_are_read_from_the_inherited_stdin(card_cluster, tmp_path):
+    (tmp_path / "keys").write_text("41110001\n" + KEYS)
+    sender, receiver = socket.socketpair()
+    with sender:
+        sender.sendall(KEYS.encode())
+    with receiver, (tmp_path / "keys").open("rb", buffering=0) as file:
+        file.readline()
+        for stdin in (file, receiver):
+            assert card_cluster.spawn("get", "sorted", "-", "--keys-from", "-", stdin=stdin).wait().stdout == EXPECTED
+
+
+def test_empty_option_value_stays_empty(card_cluster):
+    assert card_cluster.get_bytes("sorted", "--from=", "--to=41110003") == b"".join(RECORDS[:2])
+
+
+@pytest.mark.parametrize("layout, limit", [(">f", 2**24), (">d", 2**53)])
+def test_floating_point_bound_is_not_rounded(cluster, layout, limit):
+    records = [struct.pack(layout, value) for value in (0.1, 300_000, limit, limit + 2)]
+    create_sorted_dataset(cluster, records, f"0:{len(records[0])}:float-be")
+    assert cluster.get_bytes("sorted", "--to", limit + 1) == b"".join(records[:3])
+    assert cluster.get_bytes("sorted", "--from", limit + 1) == records[3]
+    assert cluster.get_bytes("sorted", "--equals", limit + 1) == b""
+    assert cluster.get_bytes("sorted", "--to", "300000.01") == b"".join(records[:2])
+    (value,) = struct.unpack(layout, records[0])
+    for text in ("0.1", "0.10", "1e-1", f"{value:.9g}", f"{value:.17g}", f"{value:.60f}"):
+        assert cluster.get_bytes("sorted", "--equals", text) == records[0]

@@ -1,0 +1,127 @@
+"""What `get` and `sort-file` do to the file or stream that they write."""
+
+import os
+import signal
+import stat
+import struct
+import subprocess
+from fcntl import F_GETPIPE_SZ, fcntl, ioctl
+from termios import FIONREAD
+
+import pytest
+from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED, Invocation, run_pipesort
+from harness.records import make_records, sort_records
+from harness.waiting import wait_until
+
+RECORDS = sort_records(make_records(30_000))
+ACL_NAME = "system.posix_acl_access"
+OTHER_ID = 61001
+# Tag, permissions and ID: the owner reads and writes, and the user OTHER_ID reads.
+ACL_ENTRIES = [(0x01, 6, -1), (0x02, 4, OTHER_ID), (0x04, 0, -1), (0x10, 4, -1), (0x20, 0, -1)]
+ACL = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in ACL_ENTRIES)
+
+
+@pytest.fixture(params=["get", "sort-file"])
+def start_writer(request, cluster, tmp_path_factory):
+    """A function that starts a command which writes RECORDS to the given path."""
+    if request.param == "get":
+        cluster.put_bytes("input", RECORDS)
+        arguments = ["get", "input"]
+    else:
+        arguments = ["sort-file", "--replace", tmp_path_factory.mktemp("input") / "input.dat"]
+        arguments[-1].write_bytes(RECORDS)
+    return lambda path, **options: cluster.spawn(*arguments, path, **options)
+
+
+def test_dev_stdout_gets_only_records(start_writer):
+    assert start_writer("/dev/stdout").wait().stdout == RECORDS
+
+
+@pytest.mark.parametrize("name", ["/dev/stdout", "/dev/fd/{}", "/proc/self/fd/{}"])
+def test_descriptor_is_appended_to(start_writer, tmp_path, name):
+    path = tmp_path / "output.dat"
+    path.write_bytes(b"earlier")
+    with path.open("ab") as file:
+        options = {"stdout": file} if name == "/dev/stdout" else {"pass_fds": [file.fileno()]}
+        start_writer(name.format(file.fileno()), **options).wait()
+    assert path.read_bytes() == b"earlier" + RECORDS
+
+
+def test_descriptor_that_was_not_inherited_is_refused(start_writer):
+    for descriptor in range(3, 12):
+        start_writer(f"/dev/fd/{descriptor}").wait(expected_exit_code=EXIT_INVALID_INPUT)
+
+
+def test_full_nonblocking_pipe_is_waited_for(start_writer):
+    read_end, write_end = os.pipe()
+    os.set_blocking(write_end, False)
+    writer = start_writer("-", stdout=write_end)
+    os.close(write_end)
+
+    def is_half_full():
+        return struct.unpack("i", ioctl(read_end, FIONREAD, bytes(4)))[0] > fcntl(read_end, F_GETPIPE_SZ) / 2
+
+    wait_until(is_half_full, "the pipe fills")
+    with open(read_end, "rb") as pipe:
+        assert len(pipe.read()) == len(RECORDS)
+    writer.wait()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="chown needs privileges")
+def test_replaced_file_keeps_its_owner_group_and_mode(start_writer, tmp_path):
+    path = tmp_path / "output.dat"
+    path.touch()
+    os.chown(path, OTHER_ID, OTHER_ID)
+    path.chmod(0o660)
+    start_writer(path, umask=0o077).wait()
+    assert (path.stat().st_uid, path.stat().st_gid, stat.S_IMODE(path.stat().st_mode)) == (OTHER_ID, OTHER_ID, 0o660)
+
+
+def test_replaced_file_keeps_its_acl_and_gains_none(start_writer, tmp_path):
+    for name in ("shared", "plain"):
+        (tmp_path / name).touch(mode=0o640)
+    os.setxattr(tmp_path / "shared", ACL_NAME, ACL)
+    start_writer(tmp_path / "shared").wait()
+    assert os.getxattr(tmp_path / "shared", ACL_NAME) == ACL
+    os.setxattr(tmp_path, "system.posix_acl_default", ACL)
+    start_writer(tmp_path / "plain").wait()
+    assert ACL_NAME not in os.listxattr(tmp_path / "plain")
+
+
+def test_dangling_link_is_followed(start_writer, tmp_path):
+    (tmp_path / "link").symlink_to("target")
+    start_writer(tmp_path / "link").wait()
+    assert (tmp_path / "target").read_bytes() == RECORDS
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGKILL])
+def test_killed_get_leaves_no_file(start_cluster, tmp_path, signal_number):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.put_bytes("input", RECORDS)
+    cluster.throttle_workers("20KB/s")
+    options = {"preexec_fn": lambda: signal.signal(signal.SIGHUP, signal.SIG_DFL)}
+    download = cluster.spawn("get", "input", tmp_path / "output.dat", **options)
+    command = ["find", f"/proc/{download.process.pid}/fd", "-lname", f"{tmp_path}/*"]
+    wait_until(lambda: subprocess.run(command, capture_output=True).stdout, "the output is open")
+    download.process.send_signal(signal_number)
+    assert download.wait(expected_exit_code=None).exit_code != 0
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_sort_file_keeps_an_output_that_appears_during_the_sort(tmp_path):
+    path = tmp_path / "output.dat"
+    first_sort = Invocation(["sort-file", "-", path])
+    # The pipe holds less, so the sort has started when this returns.
+    first_sort.process.stdin.write(RECORDS)
+    run_pipesort("sort-file", "-", path, stdin_bytes=RECORDS[:1000])
+    first_sort.wait(expected_exit_code=EXIT_REFUSED)
+    assert list(tmp_path.iterdir()) == [path] and path.read_bytes() == RECORDS[:1000]
+
+
+@pytest.mark.parametrize("input_name, output_name", [("[feed]", "[sorted]"), ("[feed,feed]", "[]"), ("++", "out")])
+def test_path_is_literal(tmp_path, input_name, output_name):
+    contents = {input_name: RECORDS[:1000], "feed": RECORDS[:100], "sorted": b"unrelated"}
+    for name, content in contents.items():
+        (tmp_path / name).write_bytes(content)
+    Invocation(["sort-file", input_name, output_name, "--replace"], cwd=tmp_path).wait()
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {**contents, output_name: RECORDS[:1000]}
