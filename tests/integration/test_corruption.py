@@ -5,9 +5,10 @@ from pathlib import Path
 
 import pytest
 from harness.api import Api, configure_coordinator
-from harness.corruption import corrupt_file
+from harness.corruption import corrupt_file, flip_byte
 from harness.program import EXIT_FAILED
 from harness.records import assert_same_records, make_records, sort_records
+from harness.stored_files import get_condition
 from harness.waiting import wait_until
 
 RECORDS = make_records(120_000)
@@ -20,16 +21,6 @@ def cluster(start_cluster):
     cluster = start_cluster(nodes=6, disks=1, memory="64MiB", failure_timeout="4s")
     cluster.put_bytes("input", RECORDS, "--replicas", 1)
     return cluster
-
-
-def get_condition(cluster):
-    dataset = cluster.list_datasets()["data"]
-    return dataset["health"], dataset["tolerated_loss_count"]
-
-
-def flip_byte(path, offset):
-    with open(path, "r+b", buffering=0) as file:
-        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
 
 
 def list_first_file_paths(cluster):

@@ -6,13 +6,10 @@ import pytest
 
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT
 from harness.records import assert_same_records, compute_checksum, make_records
+from harness.stored_files import list_data_files
 from harness.waiting import wait_until
 
 RECORD_COUNT = 200_000
-
-
-def list_data_files(cluster, node_pattern="*"):
-    return sorted(cluster.directory.glob(f"worker-{node_pattern}/disk-*/data/*/*.dat"))
 
 
 def get_health(cluster, name):

@@ -20,7 +20,7 @@ struct ClusterState {
         clients(term, membership, take_catalog_entries<pb::ClientStatus>(entries, kClientPrefix)),
         tasks(membership),
         collector(term, membership, take_catalog_entries<pb::Tombstone>(entries, kTombstonePrefix)),
-        datasets(term, membership, collector, entries),
+        datasets(term, membership, tasks, collector, entries),
         space(membership.get_workers()),
         exports(term, membership, tasks, entries),
         history(term) {}

@@ -46,7 +46,11 @@ const pb::DataFile* Dataset::find_file(std::uint64_t file_id) const {
 }
 
 std::uint32_t Dataset::get_replica_count(std::uint64_t file_id) const {
-  return std::ranges::lower_bound(files_, file_id, {}, &FileEntry::id)->is_key_index ? 1 : get_header().replica_count();
+  return is_key_index(file_id) ? 1 : std::max(1U, get_header().replica_count());
+}
+
+bool Dataset::is_key_index(std::uint64_t file_id) const {
+  return std::ranges::lower_bound(files_, file_id, {}, &FileEntry::id)->is_key_index;
 }
 
 std::span<const Dataset::HeldReplica> Dataset::get_replicas(const std::string& worker) const {

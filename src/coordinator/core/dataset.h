@@ -33,6 +33,7 @@ class Dataset {
   const pb::DataFile* find_file(std::uint64_t file_id) const;
   // Returns the number of replicas that one of the manifest's files should have.
   std::uint32_t get_replica_count(std::uint64_t file_id) const;
+  bool is_key_index(std::uint64_t file_id) const;
   std::size_t get_file_count() const { return files_.size(); }
   std::span<const HeldReplica> get_replicas(const std::string& worker) const;
 

@@ -9,9 +9,9 @@
 
 namespace pipesort::coordinator {
 
-DatasetRegistry::DatasetRegistry(TermState& term, Membership& membership, GarbageCollector& collector,
-                                 catalog::CatalogEntries& entries)
-    : term_(term), membership_(membership), collector_(collector) {
+DatasetRegistry::DatasetRegistry(TermState& term, Membership& membership, TaskDispatcher& tasks,
+                                 GarbageCollector& collector, catalog::CatalogEntries& entries)
+    : term_(term), membership_(membership), tasks_(tasks), collector_(collector) {
   for (const pb::RetiredDataset& retired : take_catalog_entries<pb::RetiredDataset>(entries, kRetiredPrefix)) {
     retired_ids_.insert(retired.dataset_id());
   }
@@ -87,9 +87,9 @@ bool DatasetRegistry::has_surplus_files(std::uint64_t dataset_id, const std::str
   return surplus_replicas_.contains(dataset_id) && surplus_replicas_.at(dataset_id).has_files(worker);
 }
 
-void DatasetRegistry::stage_manifest(const DatasetPin& dataset) {
+void DatasetRegistry::stage_manifest(const DatasetPin& dataset, bool keeps_files) {
   term_.catalog.put(make_catalog_key(kDatasetPrefix, dataset->get_id()), pack_manifest(*dataset->get_manifest()));
-  collector_.stage_publication(dataset);
+  collector_.stage_publication(dataset, keeps_files);
 }
 
 void DatasetRegistry::stage_publication(pb::Manifest manifest) {
@@ -99,11 +99,16 @@ void DatasetRegistry::stage_publication(pb::Manifest manifest) {
   if (has_name(name)) stage_retirement(name);
   datasets_[dataset->get_id()] = dataset;
   ids_by_name_[name] = dataset->get_id();
-  stage_manifest(dataset);
+  stage_manifest(dataset, /*keeps_files=*/false);
 }
 
 void DatasetRegistry::stage_placement(pb::Manifest manifest) {
   const std::shared_ptr<Dataset>& dataset = datasets_.at(manifest.header().dataset_id());
+  if (manifest.header().placement_version() != dataset->get_header().placement_version()) {
+    throw Error(
+        ErrorCode::kFailed, "dataset {} has placement_version={}, but the change is based on placement_version={}",
+        dataset->get_header().name(), dataset->get_header().placement_version(), manifest.header().placement_version());
+  }
   const Dataset previous = *dataset;
   // A dataset that was published without groups gets its unit size with the first ones.
   const std::uint64_t unit_record_count = manifest.header().parity_unit_record_count();
@@ -111,11 +116,18 @@ void DatasetRegistry::stage_placement(pb::Manifest manifest) {
   manifest.mutable_header()->set_parity_unit_record_count(unit_record_count);
   manifest.mutable_header()->set_placement_version(previous.get_header().placement_version() + 1);
   dataset->set_manifest(std::move(manifest));
+  record_moved_replicas(previous, *dataset);
+  stage_manifest(dataset, /*keeps_files=*/true);
+}
+
+void DatasetRegistry::record_moved_replicas(const Dataset& previous, const Dataset& dataset) {
+  using enum SurplusReplicas::FileState;
   for (const auto& entry : membership_.get_workers()) {
     for (const Dataset::HeldReplica& held : previous.get_replicas(entry.first)) {
       if (held.replica->has_imported()) continue;
-      surplus_replicas_[dataset->get_id()].add_file(*dataset, {entry.first, held.replica->disk_index()}, held.file_id,
-                                                    SurplusReplicas::Evidence::kEarlierManifest);
+      const bool is_usable = is_replica_usable(membership_.get_workers(), held.file_id, *held.replica);
+      surplus_replicas_[dataset.get_id()].add_file(dataset, {entry.first, held.replica->disk_index()}, held.file_id,
+                                                   is_usable ? kIntact : kSuspect);
     }
   }
 
@@ -123,7 +135,7 @@ void DatasetRegistry::stage_placement(pb::Manifest manifest) {
   for (const auto& [name, worker] : membership_.get_workers()) {
     if (worker.bad_file_ids.empty()) continue;
     std::set<std::pair<std::uint64_t, std::string>> changed_replicas;
-    for (const Dataset* placement : {&previous, static_cast<const Dataset*>(dataset.get())}) {
+    for (const Dataset* placement : {&previous, &dataset}) {
       for (const Dataset::HeldReplica& held : placement->get_replicas(name)) {
         const auto [entry, is_new] = changed_replicas.emplace(held.file_id, held.replica->SerializeAsString());
         if (!is_new) changed_replicas.erase(entry);
@@ -131,7 +143,6 @@ void DatasetRegistry::stage_placement(pb::Manifest manifest) {
     }
     for (const auto& replica : changed_replicas) membership_.set_replica_bad(name, replica.first, false);
   }
-  stage_manifest(dataset);
 }
 
 void DatasetRegistry::stage_retirement(const std::string& name) {
@@ -156,6 +167,7 @@ void DatasetRegistry::stage_unpinned_deletions() {
     term_.catalog.erase(make_catalog_key(kDatasetPrefix, dataset_id));
     term_.catalog.erase(make_catalog_key(kRetiredPrefix, dataset_id));
     collector_.stage_tombstone(dataset_id, pb::DatasetCommand::remove);
+    confirmations_.erase(dataset_id);
     datasets_.erase(dataset_id);
     surplus_replicas_.erase(dataset_id);
     return true;
@@ -166,21 +178,43 @@ void DatasetRegistry::stage_unpinned_deletions() {
 void DatasetRegistry::stage_surplus_deletions() {
   for (auto& [dataset_id, surplus] : surplus_replicas_) {
     const std::shared_ptr<Dataset>& dataset = datasets_.at(dataset_id);
+    surplus.remove_outdated_files(*dataset, membership_);
     if (dataset->is_condition_pending(membership_)) continue;
     // A repair lists its own new replicas, but a job that waits for its input must not keep that unavailable.
     if (!surplus.is_empty() && !membership_.is_awaiting_workers() &&
         (dataset.use_count() == 1 || dataset->get_condition(membership_).health == pb::DatasetStatus::unavailable)) {
       stage_needed_replicas(*dataset, surplus);
+      surplus.remove_outdated_files(*dataset, membership_);
     }
     // A reader may use an earlier placement, and a repair may be about to list a surplus replica again.
-    if (dataset.use_count() > 1 + dataset->count_current_readers()) continue;
-    for (const auto& [disk, file_ids] : surplus.take_deletable_files(*dataset, membership_)) {
-      term_.record_event("", "replicas_discarded",
-                         fmt::format("worker {} deletes file_count={} surplus files of dataset {}", disk.first,
-                                     file_ids.size(), dataset->get_header().name()));
-      collector_.stage_discard(disk, dataset_id, file_ids);
+    const bool may_delete = dataset.use_count() <= 1 + dataset->count_current_readers();
+    PendingConfirmation& pending = confirmations_[dataset_id];
+    if (!may_delete) pending.deletable_files.clear();
+    if (pending.confirmation && pending.confirmation->has_succeeded()) {
+      for (const auto& [disk, file_ids] : std::exchange(pending, {}).deletable_files) {
+        term_.record_event("", "replicas_discarded",
+                           fmt::format("worker {} deletes file_count={} surplus files of dataset {}", disk.first,
+                                       file_ids.size(), dataset->get_header().name()));
+        collector_.stage_discard(disk, dataset_id, file_ids);
+        for (const std::uint64_t file_id : file_ids) surplus.mark_discarded(disk, file_id);
+      }
+    } else if (!pending.confirmation || pending.confirmation->has_failed()) {
+      if (may_delete) pending.deletable_files = surplus.list_deletable_files(*dataset, membership_);
+      start_confirmation(*dataset, pending);
     }
   }
+}
+
+void DatasetRegistry::start_confirmation(const Dataset& dataset, PendingConfirmation& pending) {
+  std::set<std::uint64_t> file_ids = pending.found_file_ids;
+  for (const auto& [disk, deletable_ids] : pending.deletable_files)
+    file_ids.insert(deletable_ids.begin(), deletable_ids.end());
+  // A file that the manifest does not know may be parity of any other.
+  if (std::erase_if(file_ids, [&](std::uint64_t file_id) { return dataset.find_file(file_id) == nullptr; }) > 0) {
+    for (const pb::DataFile* file : storage::list_files(*dataset.get_manifest())) file_ids.insert(file->id());
+  }
+  pending.confirmation =
+      file_ids.empty() ? nullptr : std::make_unique<ReplicaConfirmation>(term_, membership_, tasks_, dataset, file_ids);
 }
 
 void DatasetRegistry::stage_disk_indexes(Dataset& dataset, const Inventory& inventory) {
@@ -200,7 +234,13 @@ void DatasetRegistry::stage_disk_indexes(Dataset& dataset, const Inventory& inve
 void DatasetRegistry::stage_needed_replicas(Dataset& dataset, const SurplusReplicas& surplus) {
   std::optional<pb::Manifest> manifest = surplus.list_needed_replicas(dataset, membership_);
   if (!manifest) return;
+  const Dataset previous = dataset;
   stage_corrected_manifest(dataset, std::move(*manifest));
+  record_moved_replicas(previous, dataset);
+  for (const pb::DataFile* file : storage::list_stored_files(*dataset.get_manifest())) {
+    if (file->SerializeAsString() == previous.find_file(file->id())->SerializeAsString()) continue;
+    confirmations_[dataset.get_id()].found_file_ids.insert(file->id());
+  }
   term_.record_event("", "replicas_found",
                      fmt::format("workers have unlisted replicas that dataset {} needs", dataset.get_header().name()));
 }
@@ -216,7 +256,7 @@ void DatasetRegistry::add_surplus_files(const std::string& worker, const pb::Sto
   if (!dataset) return;
   for (const std::uint64_t file_id : stored.file_ids()) {
     surplus_replicas_[stored.dataset_id()].add_file(*dataset, {worker, stored.disk_index()}, file_id,
-                                                    SurplusReplicas::Evidence::kWorkerReport);
+                                                    SurplusReplicas::FileState::kIntact);
   }
 }
 
@@ -242,9 +282,13 @@ void DatasetRegistry::reconcile_inventory(const pb::Registration& registration) 
     for (const Dataset::HeldReplica& held : dataset->get_replicas(worker)) {
       if (const std::optional<std::uint32_t> disk_index = inventory.find_disk_index(held.file_id, *held.replica)) {
         has_moved_file |= *disk_index != held.replica->disk_index();
-        // Its disk may have been unmounted. An inventory does not list corrupt files.
+        // Its disk may have been unmounted. The caller marks the damaged files again.
         if (!held.replica->has_imported()) membership_.set_replica_bad(worker, held.file_id, false);
       } else {
+        // The first call drops any damaged ranges, outside which the file would still count.
+        if (membership_.get_workers().at(worker).damaged_files.contains(held.file_id)) {
+          membership_.set_replica_bad(worker, held.file_id, false);
+        }
         membership_.set_replica_bad(worker, held.file_id, true);
         ++missing_count;
       }
@@ -253,6 +297,12 @@ void DatasetRegistry::reconcile_inventory(const pb::Registration& registration) 
   }
   for (auto& [dataset_id, surplus] : surplus_replicas_) surplus.remove_worker(worker);
   for (const pb::StoredDataset& stored : registration.datasets()) add_surplus_files(worker, stored);
+  for (const pb::DamagedFile& file : registration.damaged_files()) {
+    const DatasetPin dataset = find_by_id(file.dataset_id());
+    if (!dataset) continue;
+    surplus_replicas_[file.dataset_id()].add_file(*dataset, {worker, file.disk_index()}, file.file_id(),
+                                                  SurplusReplicas::FileState::kSuspect);
+  }
   term_.catalog.commit();
   if (missing_count > 0) {
     term_.record_event("", "replicas_missing", fmt::format("worker {} lacks file_count={}", worker, missing_count));

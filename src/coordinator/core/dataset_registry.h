@@ -8,6 +8,7 @@
 
 #include "coordinator/core/garbage_collector.h"
 #include "coordinator/core/inventory.h"
+#include "coordinator/core/replica_confirmation.h"
 #include "coordinator/core/surplus_replicas.h"
 
 namespace pipesort::coordinator {
@@ -20,7 +21,7 @@ inline constexpr int kLoadThreadCount = 8;
 class DatasetRegistry {
  public:
   // Takes its entries out of `entries`.
-  DatasetRegistry(TermState& term, Membership& membership, GarbageCollector& collector,
+  DatasetRegistry(TermState& term, Membership& membership, TaskDispatcher& tasks, GarbageCollector& collector,
                   catalog::CatalogEntries& entries);
 
   bool has_name(const std::string& name) const { return ids_by_name_.contains(name); }
@@ -41,11 +42,13 @@ class DatasetRegistry {
 
   // Retires the previous dataset of the same name.
   void stage_publication(pb::Manifest manifest);
+  // Throws Error unless `manifest` has the current placement_version.
   void stage_placement(pb::Manifest manifest);
   // Throws NotFoundError.
   void stage_retirement(const std::string& name);
   // Stages the deletion of the retired datasets and the surplus replicas of the datasets that nothing pins. A surplus
-  // replica that its dataset needs is added to the manifest instead.
+  // replica that its dataset needs is added to the manifest instead. Another is deleted only after the holders have
+  // confirmed the listed ones.
   void stage_unpinned_deletions();
 
   // Marks the managed replicas that the worker's inventory lacks as bad, commits the new disk indexes of
@@ -56,16 +59,28 @@ class DatasetRegistry {
   void reconcile_writes(const std::string& worker, const pb::Heartbeat& heartbeat);
 
  private:
+  struct PendingConfirmation {
+    std::unique_ptr<ReplicaConfirmation> confirmation;
+    // They are deleted if it succeeds.
+    SurplusReplicas::FileIdsByDisk deletable_files;
+    // Files that have gained a replica on the evidence of an earlier report.
+    std::set<std::uint64_t> found_file_ids;
+  };
+
   void add_surplus_files(const std::string& worker, const pb::StoredDataset& stored);
   void stage_disk_indexes(Dataset& dataset, const Inventory& inventory);
   void stage_needed_replicas(Dataset& dataset, const SurplusReplicas& surplus);
   // Unlike stage_placement(), it makes no worker delete anything.
   void stage_corrected_manifest(Dataset& dataset, pb::Manifest manifest);
-  void stage_manifest(const DatasetPin& dataset);
+  void stage_manifest(const DatasetPin& dataset, bool keeps_files);
+  // Records the replicas that only `previous` lists as surplus, and clears the marks of those that have changed.
+  void record_moved_replicas(const Dataset& previous, const Dataset& dataset);
   void stage_surplus_deletions();
+  void start_confirmation(const Dataset& dataset, PendingConfirmation& pending);
 
   TermState& term_;
   Membership& membership_;
+  TaskDispatcher& tasks_;
   GarbageCollector& collector_;
   std::map<std::uint64_t, std::shared_ptr<Dataset>> datasets_;
   std::map<std::string, std::uint64_t> ids_by_name_;
@@ -73,6 +88,8 @@ class DatasetRegistry {
   std::uint64_t publication_count_ = 0;
   // By dataset ID. A new leader learns them from the inventories.
   std::map<std::uint64_t, SurplusReplicas> surplus_replicas_;
+  // By dataset ID.
+  std::map<std::uint64_t, PendingConfirmation> confirmations_;
 };
 
 }  // namespace pipesort::coordinator

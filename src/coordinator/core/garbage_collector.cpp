@@ -45,10 +45,11 @@ void GarbageCollector::stage_tombstone(std::uint64_t dataset_id, pb::DatasetComm
   }
 }
 
-void GarbageCollector::stage_publication(const DatasetPin& dataset) {
-  term_.catalog.run_after_commit([this, dataset] {
+void GarbageCollector::stage_publication(const DatasetPin& dataset, bool keeps_files) {
+  term_.catalog.run_after_commit([this, dataset, keeps_files] {
     for (const auto& entry : membership_.get_workers()) {
       pb::DatasetCommand command = make_command(dataset->get_id(), pb::DatasetCommand::publish);
+      command.set_keeps_files(keeps_files);
       for (const Dataset::HeldReplica& held : dataset->get_replicas(entry.first)) command.add_file_ids(held.file_id);
       send_command(entry.first, command);
     }
@@ -94,13 +95,18 @@ void GarbageCollector::send_command(const std::string& worker, const pb::Dataset
   pb::CoordinatorMessage message;
   *message.add_dataset_commands() = command;
   membership_.send(worker, message);
-  unsettled_dataset_ids_[worker] = command.dataset_id();
+  unsettled_dataset_ids_[worker].push_back(command.dataset_id());
   last_command_seconds_ = term_.get_seconds();
 }
 
 void GarbageCollector::mark_settled(const std::string& worker, std::uint64_t dataset_id) {
   const auto entry = unsettled_dataset_ids_.find(worker);
-  if (entry != unsettled_dataset_ids_.end() && entry->second == dataset_id) unsettled_dataset_ids_.erase(entry);
+  if (entry == unsettled_dataset_ids_.end()) return;
+  // A worker applies its commands in order, and does not confirm one that has failed.
+  std::deque<std::uint64_t>& dataset_ids = entry->second;
+  const auto settled = std::ranges::find(dataset_ids, dataset_id);
+  if (settled != dataset_ids.end()) dataset_ids.erase(dataset_ids.begin(), settled + 1);
+  if (dataset_ids.empty()) unsettled_dataset_ids_.erase(entry);
 }
 
 bool GarbageCollector::is_reclaiming_space() const {

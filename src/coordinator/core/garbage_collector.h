@@ -18,8 +18,9 @@ class GarbageCollector {
 
   // Stages a tombstone, and tells the workers after the commit. `action` is `abandon` or `remove`.
   void stage_tombstone(std::uint64_t dataset_id, pb::DatasetCommand::Action action);
-  // After the commit, tells each worker which of its files the manifest lists.
-  void stage_publication(const DatasetPin& dataset);
+  // After the commit, tells each worker which of its files the manifest lists. Unless `keeps_files`, a disk without the
+  // published marker deletes the others.
+  void stage_publication(const DatasetPin& dataset, bool keeps_files);
 
   // After the commit, tells the worker to delete `file_ids` on `disk`, and the dataset's unfinished files on all disks.
   void stage_discard(const DiskId& disk, std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids);
@@ -43,8 +44,8 @@ class GarbageCollector {
   std::map<std::uint64_t, pb::Tombstone> tombstones_;
   // Dataset IDs of the tombstones, oldest first.
   std::deque<std::uint64_t> tombstone_order_;
-  // The dataset of the last command that each worker has not confirmed.
-  std::map<std::string, std::uint64_t> unsettled_dataset_ids_;
+  // The datasets of the commands that each worker has not confirmed, oldest first.
+  std::map<std::string, std::deque<std::uint64_t>> unsettled_dataset_ids_;
   double last_command_seconds_ = 0;
 };
 

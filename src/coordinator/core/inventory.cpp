@@ -8,6 +8,11 @@ Inventory::Inventory(const pb::Registration& registration) : registration_(regis
   for (const pb::StoredDataset& stored : registration.datasets()) {
     for (const std::uint64_t file_id : stored.file_ids()) files_.emplace(file_id, stored.disk_index());
   }
+  // The intact blocks of a damaged file still count, unless the worker has an undamaged copy.
+  for (const pb::DamagedFile& file : registration.damaged_files()) {
+    const auto entry = files_.lower_bound({file.file_id(), 0});
+    if (entry == files_.end() || entry->first != file.file_id()) files_.emplace(file.file_id(), file.disk_index());
+  }
 }
 
 std::optional<std::uint32_t> Inventory::find_disk_index(std::uint64_t file_id, const pb::Replica& replica) const {

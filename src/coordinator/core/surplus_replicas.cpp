@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/health/replica_spread.h"
 #include "storage/files/stored_files.h"
 
 namespace pipesort::coordinator {
@@ -13,33 +14,42 @@ bool is_listed(const pb::DataFile* file, const DiskId& disk) {
          });
 }
 
-// A connected worker has listed each usable managed replica in its inventory, or has acknowledged writing it since.
-// Nothing shows that an imported file still exists, so imported replicas alone do not suffice.
-bool has_enough_replicas(const pb::DataFile& file, std::uint32_t replica_count, const Membership& membership) {
-  std::uint32_t usable_count = 0;
-  bool has_managed_replica = false;
-  for (const pb::Replica& replica : file.replicas()) {
-    if (!membership.is_connected(replica.worker()) ||
-        !is_replica_usable(membership.get_workers(), file.id(), replica)) {
-      continue;
-    }
-    ++usable_count;
-    has_managed_replica |= !replica.has_imported();
+bool is_superfluous(const Dataset& dataset, std::uint64_t file_id, const WorkerInfo& holder,
+                    const Membership& membership) {
+  const pb::DataFile* file = dataset.find_file(file_id);
+  if (file == nullptr) {
+    return !membership.is_awaiting_workers() && dataset.get_condition(membership).health == pb::DatasetStatus::healthy;
   }
-  return has_managed_replica && usable_count >= replica_count;
+  // An index can be computed again.
+  if (holder.is_draining && dataset.is_key_index(file_id)) return true;
+  const ReplicaSpread spread = get_replica_spread(*file, membership.get_workers(), DrainPolicy::kKeep);
+  const std::uint32_t replica_count = dataset.get_replica_count(file_id);
+  // Users remove imported files without notice, so those alone suffice only where the holder has to be emptied.
+  return (spread.has_managed_replica || holder.is_draining) && spread.domains.size() >= replica_count &&
+         !improves_spread(spread, holder, replica_count);
 }
 
-bool needs_replica(const pb::DataFile& file, const pb::Replica& replica, std::uint32_t replica_count,
+// A manifest lists one replica for each worker, so an unusable one on another disk gives way to `replica`.
+bool needs_replica(const Dataset& dataset, const pb::DataFile& file, const pb::Replica& replica,
                    const WorkerMap& workers) {
-  const auto is_usable = std::bind_front(is_replica_usable, std::cref(workers), file.id());
-  return is_usable(replica) && std::ranges::count(file.replicas(), replica.worker(), &pb::Replica::worker) == 0 &&
-         std::ranges::count_if(file.replicas(), is_usable) < replica_count;
+  if (!is_disk_reachable(workers, replica)) return false;
+  const WorkerInfo& holder = workers.at(replica.worker());
+  return !(holder.is_draining && dataset.is_key_index(file.id())) &&
+         improves_spread(get_replica_spread(file, workers, DrainPolicy::kKeep), holder,
+                         dataset.get_replica_count(file.id()));
 }
 
 }  // namespace
 
-void SurplusReplicas::add_file(const Dataset& dataset, const DiskId& disk, std::uint64_t file_id, Evidence evidence) {
-  if (!is_listed(dataset.find_file(file_id), disk)) file_ids_by_disk_[disk][file_id] = evidence;
+void SurplusReplicas::add_file(const Dataset& dataset, const DiskId& disk, std::uint64_t file_id, FileState state) {
+  if (is_listed(dataset.find_file(file_id), disk)) return;
+  const bool is_discarded = discarded_files_.contains(disk) && discarded_files_.at(disk).contains(file_id);
+  file_ids_by_disk_[disk][file_id] = is_discarded ? FileState::kSuspect : state;
+}
+
+void SurplusReplicas::mark_discarded(const DiskId& disk, std::uint64_t file_id) {
+  file_ids_by_disk_[disk].erase(file_id);
+  discarded_files_[disk].insert(file_id);
 }
 
 bool SurplusReplicas::has_files(const std::string& worker) const {
@@ -49,27 +59,26 @@ bool SurplusReplicas::has_files(const std::string& worker) const {
 
 void SurplusReplicas::remove_worker(const std::string& worker) {
   std::erase_if(file_ids_by_disk_, [&](const auto& entry) { return entry.first.first == worker; });
+  std::erase_if(discarded_files_, [&](const auto& entry) { return entry.first.first == worker; });
 }
 
-SurplusReplicas::FileIdsByDisk SurplusReplicas::take_deletable_files(const Dataset& dataset,
-                                                                     const Membership& membership) {
-  // A worker lists its files again when it registers.
+void SurplusReplicas::remove_outdated_files(const Dataset& dataset, const Membership& membership) {
+  for (auto& entry : file_ids_by_disk_) {
+    std::erase_if(entry.second,
+                  [&](const auto& file) { return is_listed(dataset.find_file(file.first), entry.first); });
+  }
   std::erase_if(file_ids_by_disk_,
                 [&](const auto& entry) { return entry.second.empty() || !membership.is_connected(entry.first.first); });
-  const auto is_superfluous = [&](const pb::DataFile* file) {
-    if (file != nullptr) return has_enough_replicas(*file, dataset.get_replica_count(file->id()), membership);
-    return !membership.is_awaiting_workers() && dataset.get_condition(membership).health == pb::DatasetStatus::healthy;
-  };
+}
+
+SurplusReplicas::FileIdsByDisk SurplusReplicas::list_deletable_files(const Dataset& dataset,
+                                                                     const Membership& membership) const {
   FileIdsByDisk deletable_files;
-  for (auto& entry : file_ids_by_disk_) {
-    std::erase_if(entry.second, [&](const auto& surplus_file) {
-      const std::uint64_t file_id = surplus_file.first;
-      const pb::DataFile* file = dataset.find_file(file_id);
-      if (is_listed(file, entry.first)) return true;
-      if (!is_superfluous(file)) return false;
-      deletable_files[entry.first].insert(file_id);
-      return true;
-    });
+  for (const auto& [disk, files] : file_ids_by_disk_) {
+    const WorkerInfo& holder = membership.get_workers().at(disk.first);
+    for (const auto& [file_id, state] : files) {
+      if (is_superfluous(dataset, file_id, holder, membership)) deletable_files[disk].insert(file_id);
+    }
   }
   return deletable_files;
 }
@@ -81,13 +90,15 @@ std::optional<pb::Manifest> SurplusReplicas::list_needed_replicas(const Dataset&
     pb::Replica replica;
     replica.set_worker(disk.first);
     replica.set_disk_index(disk.second);
-    for (const auto& [file_id, evidence] : files) {
+    for (const auto& [file_id, state] : files) {
       const pb::DataFile* file = changed_files.contains(file_id) ? &changed_files[file_id] : dataset.find_file(file_id);
-      if (file == nullptr || evidence != Evidence::kWorkerReport ||
-          !needs_replica(*file, replica, dataset.get_replica_count(file->id()), membership.get_workers())) {
+      if (file == nullptr || state != FileState::kIntact ||
+          !needs_replica(dataset, *file, replica, membership.get_workers())) {
         continue;
       }
-      *changed_files.try_emplace(file_id, *file).first->second.add_replicas() = replica;
+      auto& replicas = *changed_files.try_emplace(file_id, *file).first->second.mutable_replicas();
+      const auto replaced = std::ranges::find(replicas, replica.worker(), &pb::Replica::worker);
+      (replaced != replicas.end() ? *replaced : *replicas.Add()) = replica;
     }
   }
   if (changed_files.empty()) return std::nullopt;

@@ -16,25 +16,31 @@ class SurplusReplicas {
  public:
   using FileIdsByDisk = std::map<DiskId, std::set<std::uint64_t>>;
 
-  // Why a file is believed to lie on a disk.
-  enum class Evidence : std::uint8_t { kEarlierManifest, kWorkerReport };
+  // Whether the file was last known to be present and undamaged.
+  enum class FileState : std::uint8_t { kSuspect, kIntact };
 
   // Records the file if it is surplus on `disk`.
-  void add_file(const Dataset& dataset, const DiskId& disk, std::uint64_t file_id, Evidence evidence);
+  void add_file(const Dataset& dataset, const DiskId& disk, std::uint64_t file_id, FileState state);
   void remove_worker(const std::string& worker);
   bool has_files(const std::string& worker) const;
   bool is_empty() const { return file_ids_by_disk_.empty(); }
 
-  // Removes and returns the files on connected workers that the dataset does not need, because the listed files are all
-  // there. The manifest alone is no evidence of that, because it may come from an old backup.
-  FileIdsByDisk take_deletable_files(const Dataset& dataset, const Membership& membership);
+  // Forgets the files that the manifest lists, and those of disconnected workers, which list them again on their
+  // return.
+  void remove_outdated_files(const Dataset& dataset, const Membership& membership);
+  // Returns the files that the dataset does not need if its usable replicas exist, which the caller has to confirm.
+  // Call remove_outdated_files() first.
+  FileIdsByDisk list_deletable_files(const Dataset& dataset, const Membership& membership) const;
+  // A report that was under way may add the file again, but only as kSuspect.
+  void mark_discarded(const DiskId& disk, std::uint64_t file_id);
 
-  // Returns the manifest with those reported replicas added whose files lack others, or nothing if there are none. A
+  // Returns the manifest with those intact replicas added whose files lack others, or nothing if there are none. A
   // manifest from a backup does not list the replicas that a later repair has created.
   std::optional<pb::Manifest> list_needed_replicas(const Dataset& dataset, const Membership& membership) const;
 
  private:
-  std::map<DiskId, std::map<std::uint64_t, Evidence>> file_ids_by_disk_;
+  std::map<DiskId, std::map<std::uint64_t, FileState>> file_ids_by_disk_;
+  FileIdsByDisk discarded_files_;
 };
 
 }  // namespace pipesort::coordinator

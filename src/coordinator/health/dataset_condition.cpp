@@ -5,6 +5,7 @@
 
 #include "coordinator/health/protection.h"
 #include "coordinator/health/racks.h"
+#include "coordinator/health/replica_spread.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -14,28 +15,53 @@ bool is_replica_present(const WorkerPresence& presence, std::uint64_t file_id, c
   return is_replica_usable(presence.workers, file_id, replica) || presence.awaited_workers.contains(replica.worker());
 }
 
-void add_file_condition(const pb::DataFile& file, std::uint32_t replica_count, std::uint32_t domain_count,
+void add_file_condition(const pb::DataFile& file, const ReplicationTarget& target, std::uint32_t domain_count,
                         const WorkerPresence& presence, const Protection& protection, DatasetCondition& condition) {
   const WorkerMap& workers = presence.workers;
-  std::uint32_t staying_count = 0;
-  std::vector<std::string> draining_workers;
+  ReplicaSpread present;
+  ReplicaSpread staying;
+  bool has_draining_holder = false;
   for (const pb::Replica& replica : file.replicas()) {
-    if (!is_replica_present(presence, file.id(), replica)) continue;
-    if (workers.at(replica.worker()).is_draining) {
-      draining_workers.push_back(replica.worker());
-    } else {
-      ++staying_count;
+    const bool is_draining = is_holder_draining(workers, replica);
+    has_draining_holder |= is_draining;
+    // A replica that is unusable now may be the only copy.
+    if (is_draining) condition.needed_draining_workers.insert(replica.worker());
+    if (!is_replica_present(presence, file.id(), replica)) {
+      condition.has_bad_replica |= !replica.has_imported() && is_disk_reachable(workers, replica);
+      continue;
     }
+    const WorkerInfo& holder = workers.at(replica.worker());
+    present.add_replica(holder, replica);
+    if (!is_draining) staying.add_replica(holder, replica);
   }
-  if (staying_count >= replica_count) return;
-  condition.needed_draining_workers.insert(draining_workers.begin(), draining_workers.end());
-  const std::size_t usable_count = staying_count + draining_workers.size();
-  if (usable_count == 0 && protection.get_file_tolerance(file) < 0) {
+  if (target.is_met(staying)) {
+    condition.is_repairable |=
+        has_draining_holder || find_redundant_replica(file, workers, target.domain_count).has_value();
+    return;
+  }
+  if (present.domains.empty() && protection.get_file_tolerance(file) < 0) {
     condition.health = pb::DatasetStatus::unavailable;
     return;
   }
-  if (usable_count < replica_count) condition.health = std::max(condition.health, pb::DatasetStatus::degraded);
-  if (staying_count < domain_count) condition.is_repairable = true;
+  if (present.domains.size() < target.domain_count) {
+    condition.health = std::max(condition.health, pb::DatasetStatus::degraded);
+  }
+  condition.is_repairable |= staying.domains.size() < domain_count || target.lacks_rack(staying);
+}
+
+// A parity file that is unusable now matters only while the dataset lacks protection.
+void add_draining_parity(const pb::Manifest& manifest, const WorkerPresence& presence, DatasetCondition& condition) {
+  const bool is_protected = condition.tolerance >= get_reachable_tolerance(manifest.header(), presence.workers);
+  for (const pb::ParityGroup& group : manifest.parity_groups()) {
+    for (const pb::DataFile& file : group.files()) {
+      for (const pb::Replica& replica : file.replicas()) {
+        if (!is_holder_draining(presence.workers, replica)) continue;
+        const bool is_present = is_replica_present(presence, file.id(), replica);
+        if (is_present || !is_protected) condition.needed_draining_workers.insert(replica.worker());
+        condition.is_repairable |= is_present;
+      }
+    }
+  }
 }
 
 void add_parity_condition(const storage::ParityIndex& index, const WorkerPresence& presence,
@@ -60,20 +86,22 @@ void add_parity_condition(const storage::ParityIndex& index, const WorkerPresenc
   if (staying.get_dataset_tolerance() >= get_reachable_tolerance(header, workers)) return;
   condition.is_repairable |= count_writable_failure_domains(workers) > 0;
   condition.needs_encoding = condition.is_repairable && !has_absent_replica && draining_workers.empty();
-  condition.needed_draining_workers.merge(draining_workers);
 }
 
-bool has_lost_key_index(const pb::Manifest& manifest, const WorkerPresence& presence) {
+void add_key_index_condition(const pb::Manifest& manifest, const WorkerPresence& presence, bool can_write_index,
+                             DatasetCondition& condition) {
   for (const pb::Partition& partition : manifest.partitions()) {
     for (const pb::KeyIndex& index : partition.key_indexes()) {
-      const auto is_staying = [&](const pb::Replica& replica) {
-        return is_replica_present(presence, index.file().id(), replica) &&
-               !presence.workers.at(replica.worker()).is_draining;
-      };
-      if (std::ranges::none_of(index.file().replicas(), is_staying)) return true;
+      bool is_present = false;
+      for (const pb::Replica& replica : index.file().replicas()) {
+        is_present |= is_replica_present(presence, index.file().id(), replica);
+        if (!is_holder_draining(presence.workers, replica)) continue;
+        condition.needed_draining_workers.insert(replica.worker());
+        condition.is_repairable = true;
+      }
+      condition.is_repairable |= can_write_index && !is_present;
     }
   }
-  return false;
 }
 
 }  // namespace
@@ -82,7 +110,7 @@ DatasetCondition compute_condition(const storage::ParityIndex& index, const Work
   const pb::Manifest& manifest = index.get_manifest();
   DatasetCondition condition;
   const std::uint32_t domain_count = count_writable_failure_domains(presence.workers);
-  const std::uint32_t replica_count = std::max(1U, manifest.header().replica_count());
+  const ReplicationTarget target = get_replication_target(manifest.header(), presence.workers);
   const Protection protection(index, presence.workers, std::bind_front(is_replica_present, std::cref(presence)));
   condition.tolerance = protection.get_dataset_tolerance();
   if (has_racks(presence.workers)) {
@@ -93,14 +121,14 @@ DatasetCondition compute_condition(const storage::ParityIndex& index, const Work
   for (const pb::Partition& partition : manifest.partitions()) {
     for (const pb::DataFile& file : partition.files()) {
       if (file.record_count() == 0) continue;
-      add_file_condition(file, replica_count, domain_count, presence, protection, condition);
+      add_file_condition(file, target, domain_count, presence, protection, condition);
     }
   }
   if (manifest.header().parity_count() > 0 && condition.tolerance >= 0)
     add_parity_condition(index, presence, condition);
-  if (condition.health == pb::DatasetStatus::healthy && domain_count > 0) {
-    condition.is_repairable |= has_lost_key_index(manifest, presence);
-  }
+  add_draining_parity(manifest, presence, condition);
+  add_key_index_condition(manifest, presence, condition.health == pb::DatasetStatus::healthy && domain_count > 0,
+                          condition);
   return condition;
 }
 

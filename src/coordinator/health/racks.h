@@ -16,6 +16,9 @@ bool has_racks(const WorkerMap& workers);
 // Returns whether parity on the workers that accept data can survive the loss of any rack.
 bool can_parity_survive_rack_loss(const WorkerMap& workers);
 
+// Returns whether further replicas can all go to other racks. `node_racks` has the rack of each node that accepts data.
+bool can_replicas_cross_racks(std::span<const std::string_view> node_racks);
+
 // Returns the worker's rack, or else the host of its address. The second hop of a two-hop exchange stays within that,
 // so a record passes the uplinks only once.
 std::string get_relay_location(const WorkerInfo& worker);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "coordinator/core/replica_confirmation.h"
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/job_support.h"
 #include "coordinator/tasks/worker_selection.h"
@@ -19,13 +20,15 @@ class TargetChooser {
         placements_{make_placement(workers, avoided_workers, select_slow_disks(workers)),
                     make_placement(workers, avoided_workers), make_placement(workers)} {}
 
-  // Returns nothing if no disk outside `used_domains` has room. If there is such a disk, it then sets `shortage`.
+  // Returns nothing if no disk outside `used_domains` and source.avoided_rack has room. If there is such a disk, it
+  // then sets `shortage`.
   std::optional<pb::Replica> choose_target(const CopySource& source, const std::vector<std::string>& used_domains,
                                            std::string& shortage) {
     for (ReplicaPlacement& placement : placements_) {
       const auto location = placement.place_additional_replica(source, used_domains, [&](DiskLocation candidate) {
-        return space_.has_room({placement.get_nodes()[candidate.node_index].name, candidate.disk_index},
-                               source.byte_count);
+        const PlacementNode& node = placement.get_nodes()[candidate.node_index];
+        return (source.avoided_rack.empty() || node.rack != source.avoided_rack) &&
+               space_.has_room({node.name, candidate.disk_index}, source.byte_count);
       });
       if (!location) continue;
       pb::Replica target = make_replica(placement, *location);
@@ -106,15 +109,17 @@ std::uint64_t& PlannedSpace::get_planned_bytes(const DiskId& disk) {
 }
 
 TaskSpecs plan_confirmations(const pb::Manifest& manifest, const WorkerMap& workers, bool scrub) {
+  return plan_confirmations(manifest, scrub, std::bind_front(is_replica_usable, std::cref(workers)));
+}
+
+TaskSpecs plan_confirmations(const pb::Manifest& manifest, bool scrub, const Protection::ReplicaFilter& is_selected) {
   TaskSpecs specs;
   for (const pb::DataFile* file : storage::list_stored_files(manifest)) {
-    for (const pb::Replica& replica : list_usable_replicas(workers, *file)) {
+    for (const pb::Replica& replica : file->replicas()) {
+      if (!is_selected(file->id(), replica)) continue;
       pb::ConfirmTask& task = *get_or_add_spec(specs, replica.worker(), manifest.header()).mutable_confirm();
       task.set_scrub(scrub);
-      pb::DataFile& entry = *task.add_files();
-      entry.set_id(file->id());
-      entry.set_record_count(file->record_count());
-      *entry.add_replicas() = replica;
+      add_confirmed_replica(task, *file, replica);
     }
   }
   return specs;
@@ -131,23 +136,17 @@ std::vector<ReplicaFailure> list_replica_failures(const TaskOutcomes& outcomes) 
 }
 
 std::vector<std::string> list_holder_domains(const pb::DataFile& file, const WorkerMap& workers, DrainPolicy policy) {
-  std::vector<std::string> domains;
-  for (const pb::Replica& replica : file.replicas()) {
-    if (!is_replica_usable(workers, file.id(), replica)) continue;
-    const WorkerInfo& worker = workers.at(replica.worker());
-    if (policy == DrainPolicy::kVacate && worker.is_draining) continue;
-    if (std::ranges::find(domains, worker.failure_domain) == domains.end()) domains.push_back(worker.failure_domain);
-  }
-  return domains;
+  return get_replica_spread(file, workers, policy).domains;
 }
 
 CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, DrainPolicy policy,
                      const std::set<std::string>& avoided_workers) {
   const pb::DatasetHeader& header = manifest.header();
   std::vector<const pb::DataFile*> files = list_files(manifest);
+  const ReplicationTarget required = get_replication_target(header, workers);
   // Two damaged replicas may complete each other.
   std::erase_if(files, [&](const pb::DataFile* file) {
-    return list_holder_domains(*file, workers, policy).size() >= header.replica_count() ||
+    return required.is_met(get_replica_spread(*file, workers, policy)) ||
            list_source_replicas(workers, *file).size() < (list_usable_replicas(workers, *file).empty() ? 2 : 1);
   });
   CopyPlan plan;
@@ -155,11 +154,23 @@ CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, Dra
 
   TargetChooser chooser(workers, add_slow_workers(workers, avoided_workers));
   for (const PendingCopy& pending : schedule_copies(files, workers, header.record_size())) {
-    std::vector<std::string> domains = list_holder_domains(pending.file, workers, policy);
-    while (domains.size() < header.replica_count()) {
-      const std::optional<pb::Replica> target = chooser.choose_target(pending.source, domains, plan.space_shortage);
-      if (!target) break;
-      domains.push_back(workers.at(target->worker()).failure_domain);
+    ReplicaSpread spread = get_replica_spread(pending.file, workers, policy);
+    while (!required.is_met(spread)) {
+      const bool lacks_domain = spread.domains.size() < required.domain_count;
+      std::string shortage;
+      std::optional<pb::Replica> target;
+      if (required.crosses_racks && spread.racks.size() == 1) {
+        CopySource source = pending.source;
+        source.avoided_rack = spread.racks.front();
+        target = chooser.choose_target(source, lacks_domain ? spread.domains : std::vector<std::string>(), shortage);
+      }
+      if (!target && lacks_domain) target = chooser.choose_target(pending.source, spread.domains, shortage);
+      if (!target) {
+        // Only a repair fails for the lack of a second rack.
+        if (!shortage.empty() && (lacks_domain || policy == DrainPolicy::kVacate)) plan.space_shortage = shortage;
+        break;
+      }
+      spread.add_replica(workers.at(target->worker()), *target);
       pb::DatasetTaskSpec& spec = get_or_add_spec(plan.specs, target->worker(), header);
       pb::CopyTask::File& copy = *spec.mutable_copy()->add_files();
       *copy.mutable_source() = pending.file;

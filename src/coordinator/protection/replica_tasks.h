@@ -5,14 +5,13 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/health/protection.h"
+#include "coordinator/health/replica_spread.h"
 #include "coordinator/tasks/task_group.h"
 
 // Plans the confirm and copy tasks of the pre-commit step and of repair, and interprets their results.
 // The manifests must have dataset_id, record_size and replica_count.
 namespace pipesort::coordinator {
-
-// Whether a replica on a draining worker counts toward the replica count.
-enum class DrainPolicy : std::uint8_t { kKeep, kVacate };
 
 struct ReplicaFailure {
   std::string worker;
@@ -22,6 +21,8 @@ struct ReplicaFailure {
 
 // Returns one task per worker, which covers its usable replicas.
 TaskSpecs plan_confirmations(const pb::Manifest& manifest, const WorkerMap& workers, bool scrub);
+// The same for the replicas that pass `is_selected`.
+TaskSpecs plan_confirmations(const pb::Manifest& manifest, bool scrub, const Protection::ReplicaFilter& is_selected);
 
 // Returns the replicas that succeeded confirm tasks reported as missing, changed or corrupt.
 std::vector<ReplicaFailure> list_replica_failures(const TaskOutcomes& outcomes);
@@ -61,8 +62,9 @@ struct CopyPlan {
   bool has_target_in_own_group = false;
 };
 
-// Plans copies of each file that has a usable replica, but in fewer than replica_count failure domains, as far as other
-// domains are available. Workers in `avoided_workers` receive a copy only where no other worker can.
+// Plans copies of each file that has a usable replica, but in fewer failure domains or racks than its
+// ReplicationTarget, as far as others are available. Workers in `avoided_workers` receive a copy only where no other
+// worker can.
 CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, DrainPolicy policy,
                      const std::set<std::string>& avoided_workers);
 

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <tuple>
 
+#include "coordinator/health/racks.h"
 #include "plan/parity_settings.h"
 
 namespace pipesort::coordinator {
@@ -17,20 +18,7 @@ constexpr std::uint64_t kPreferredFileBytes = 30'000'000;
 constexpr std::uint64_t kMinFileBytes = 1'000'000;
 constexpr int kMaxBalancingPassCount = 16;
 
-// The other racks would get too many replicas of a larger one. This leaves two equal racks some room for lost nodes.
-constexpr double kMaxRackFraction = 0.6;
-
 using NodeGroups = std::map<std::string, std::vector<std::uint32_t>>;
-
-bool can_cross_racks(const NodeGroups& racks) {
-  double node_count = 0;
-  double max_count = 0;
-  for (const auto& [name, members] : racks) {
-    node_count += static_cast<double>(members.size());
-    max_count = std::max(max_count, static_cast<double>(members.size()));
-  }
-  return !racks.contains("") && max_count <= kMaxRackFraction * node_count;
-}
 
 bool contains(std::span<const std::string> domains, const std::string& domain) {
   return std::ranges::find(domains, domain) != domains.end();
@@ -41,13 +29,15 @@ bool contains(std::span<const std::string> domains, const std::string& domain) {
 ReplicaPlacement::ReplicaPlacement(std::vector<PlacementNode> nodes) : nodes_(std::move(nodes)) {
   NodeGroups nodes_by_domain;
   NodeGroups nodes_by_rack;
+  std::vector<std::string_view> node_racks;
   for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
     if (nodes_[index].disk_indexes.empty()) continue;
     nodes_by_domain[nodes_[index].failure_domain].push_back(index);
     nodes_by_rack[nodes_[index].rack].push_back(index);
+    node_racks.push_back(nodes_[index].rack);
   }
   domain_count_ = nodes_by_domain.size();
-  crosses_racks_ = can_cross_racks(nodes_by_rack);
+  crosses_racks_ = can_replicas_cross_racks(node_racks);
 
   // Sorted by position on the ring, in (0, 1), and then by the domain's first node.
   std::vector<std::tuple<double, std::uint32_t, std::uint32_t>> entries;
@@ -100,7 +90,9 @@ std::vector<DiskLocation> ReplicaPlacement::place_file(std::uint32_t node_index,
     const auto peer = std::ranges::find_if(
         peers, [&](std::uint32_t index) { return !contains(used_domains, nodes_[index].failure_domain); });
     const std::uint32_t target_index =
-        peer != peers.end() ? *peer : find_successors(ring_index_by_name_.at(node.name), used_domains, 1).front();
+        peer != peers.end()
+            ? *peer
+            : find_successors(ring_index_by_name_.at(node.name), used_domains, get_avoided_rack(node), 1).front();
     const PlacementNode& target = nodes_[target_index];
     locations.push_back({target_index, target.disk_indexes[file_index % target.disk_indexes.size()]});
     used_domains.push_back(target.failure_domain);
@@ -115,7 +107,10 @@ std::optional<DiskLocation> ReplicaPlacement::place_additional_replica(
   const auto entry = ring_index_by_name_.find(source.worker);
   const std::size_t ring_index =
       entry != ring_index_by_name_.end() ? entry->second : std::hash<std::string>()(source.worker) % ring_.size();
-  const std::vector<std::uint32_t> peers = find_successors(ring_index, used_domains, plan::kMaxReplicaPeerCount);
+  const std::string avoided_rack =
+      source.avoided_rack.empty() ? get_avoided_rack(nodes_[ring_[ring_index]]) : source.avoided_rack;
+  const std::vector<std::uint32_t> peers =
+      find_successors(ring_index, used_domains, avoided_rack, plan::kMaxReplicaPeerCount);
   std::optional<DiskLocation> best;
   std::uint64_t best_bytes = 0;
   for (std::size_t peer_step = 0; peer_step < peers.size(); ++peer_step) {
@@ -137,23 +132,23 @@ std::optional<DiskLocation> ReplicaPlacement::place_additional_replica(
 
 std::vector<std::uint32_t> ReplicaPlacement::find_successors(std::size_t ring_index,
                                                              std::span<const std::string> excluded_domains,
-                                                             std::size_t limit) const {
+                                                             const std::string& avoided_rack, std::size_t limit) const {
   std::vector<std::uint32_t> successors;
-  const auto add_successors = [&](bool skips_own_rack) {
+  const auto add_successors = [&](bool skips_avoided_rack) {
     for (std::size_t step = 1; step <= ring_.size() && successors.size() < limit; ++step) {
       const std::uint32_t node_index = ring_[(ring_index + step) % ring_.size()];
-      if (skips_own_rack && nodes_[node_index].rack == nodes_[ring_[ring_index]].rack) continue;
+      if (skips_avoided_rack && nodes_[node_index].rack == avoided_rack) continue;
       if (!contains(excluded_domains, nodes_[node_index].failure_domain)) successors.push_back(node_index);
     }
   };
-  if (crosses_racks_) add_successors(/*skips_own_rack=*/true);
-  if (successors.empty()) add_successors(/*skips_own_rack=*/false);
+  if (!avoided_rack.empty()) add_successors(/*skips_avoided_rack=*/true);
+  if (successors.empty()) add_successors(/*skips_avoided_rack=*/false);
   return successors;
 }
 
 std::vector<std::uint32_t> ReplicaPlacement::find_peers(std::uint32_t node_index) const {
   const PlacementNode& node = nodes_[node_index];
-  return find_successors(ring_index_by_name_.at(node.name), std::span(&node.failure_domain, 1),
+  return find_successors(ring_index_by_name_.at(node.name), std::span(&node.failure_domain, 1), get_avoided_rack(node),
                          plan::kMaxReplicaPeerCount);
 }
 

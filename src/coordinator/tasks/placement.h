@@ -39,6 +39,8 @@ struct CopySource {
   // The number of earlier files that are copied from the same disk.
   std::size_t rank = 0;
   std::uint64_t byte_count = 0;
+  // The rack of the replicas that stay, which need not be the source's. The copy goes to another one if there is any.
+  std::string avoided_rack = {};
 };
 
 // Chooses the disks of replicas. The replicas of a file lie in different failure domains. A node's files are spread
@@ -74,10 +76,11 @@ class ReplicaPlacement {
                                                        const std::function<bool(DiskLocation)>& is_eligible = {});
 
  private:
-  // Returns up to `limit` nodes outside `excluded_domains`, in ring order after `ring_index`. They are outside that
-  // node's rack if crosses_racks_, and if there are any.
+  // Returns up to `limit` nodes outside `excluded_domains`, in ring order after `ring_index`. They are outside
+  // `avoided_rack`, if there are any.
   std::vector<std::uint32_t> find_successors(std::size_t ring_index, std::span<const std::string> excluded_domains,
-                                             std::size_t limit) const;
+                                             const std::string& avoided_rack, std::size_t limit) const;
+  std::string get_avoided_rack(const PlacementNode& node) const { return crosses_racks_ ? node.rack : ""; }
   std::vector<std::uint32_t> find_peers(std::uint32_t node_index) const;
 
   std::vector<PlacementNode> nodes_;

@@ -1,3 +1,7 @@
+#include <set>
+
+#include "io/disk/disk_marker.h"
+#include "storage/files/buffers.h"
 #include "storage/files/file_store.h"
 #include "util/concurrency/wait.h"
 #include "worker/tasks/task_run.h"
@@ -55,6 +59,19 @@ void scrub_files(TaskRun& run, const storage::PartitionReader::Options& options,
   }
 }
 
+// The kernel may answer an open() from its caches after the device has gone. Throws IoError or CorruptionError.
+void probe_disks(TaskRun& run, const std::stop_token& stop) {
+  std::set<std::uint32_t> disk_indexes;
+  for (const pb::DataFile& file : run.get_spec().confirm().files()) {
+    if (!file.replicas(0).imported().is_external()) disk_indexes.insert(file.replicas(0).disk_index());
+  }
+  for (const std::uint32_t index : disk_indexes) {
+    io::Disk& disk = run.get_context().storage.store->get_directory(index).get_disk();
+    disk.read(io::File::open_for_reading(io::get_disk_marker_path(disk.get_directory())), /*offset=*/0,
+              storage::allocate_heap_buffer(kIoAlignment), stop, /*is_urgent=*/true);
+  }
+}
+
 }  // namespace
 
 void run_confirm_task(TaskRun& run, const std::stop_token& stop) {
@@ -69,6 +86,7 @@ void run_confirm_task(TaskRun& run, const std::stop_token& stop) {
       scrub_queues[replica.disk_index()].push_back(&file);
     }
   }
+  if (task.probes_disks() && run.get_result().files().empty()) probe_disks(run, stop);
   process_disk_queues(scrub_queues, stop, [&](const ConfirmedFiles& files, const std::stop_token& queue_stop) {
     scrub_files(run, run.get_reader_options(scrub_queues.size()), files, queue_stop);
   });

@@ -23,6 +23,11 @@ def corrupt_file(path, offset=0):
     return False
 
 
+def flip_byte(path, offset):
+    with open(path, "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+
+
 def is_run_file(path):
     """Tells runs from replicas that are being written, which have no name either."""
     with suppress(FileNotFoundError, struct.error), open(path, "rb") as file:

@@ -1,0 +1,67 @@
+#include "coordinator/health/replica_spread.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/health/racks.h"
+
+namespace pipesort::coordinator {
+
+bool is_disk_reachable(const WorkerMap& workers, const pb::Replica& replica) {
+  const auto holder = workers.find(replica.worker());
+  return holder != workers.end() && holder->second.is_live && holder->second.is_disk_usable(replica.disk_index());
+}
+
+bool is_holder_draining(const WorkerMap& workers, const pb::Replica& replica) {
+  const auto holder = workers.find(replica.worker());
+  return holder != workers.end() && holder->second.is_draining;
+}
+
+void ReplicaSpread::add_replica(const WorkerInfo& holder, const pb::Replica& replica) {
+  if (std::ranges::count(domains, holder.failure_domain) == 0) domains.push_back(holder.failure_domain);
+  if (std::ranges::count(racks, holder.rack) == 0) racks.push_back(holder.rack);
+  has_managed_replica |= !replica.has_imported();
+}
+
+ReplicaSpread get_replica_spread(const pb::DataFile& file, const WorkerMap& workers, DrainPolicy policy) {
+  ReplicaSpread spread;
+  for (const pb::Replica& replica : file.replicas()) {
+    if (!is_replica_usable(workers, file.id(), replica)) continue;
+    const WorkerInfo& holder = workers.at(replica.worker());
+    if (policy == DrainPolicy::kKeep || !holder.is_draining) spread.add_replica(holder, replica);
+  }
+  return spread;
+}
+
+ReplicationTarget get_replication_target(const pb::DatasetHeader& header, const WorkerMap& workers) {
+  std::vector<std::string_view> racks;
+  for (const WorkerInfo* worker : list_writable_workers(workers)) racks.push_back(worker->rack);
+  return {std::max(1U, header.replica_count()), header.replica_count() > 1 && can_replicas_cross_racks(racks)};
+}
+
+bool improves_spread(const ReplicaSpread& spread, const WorkerInfo& holder, std::uint32_t replica_count) {
+  if (spread.domains.size() < replica_count && std::ranges::count(spread.domains, holder.failure_domain) == 0) {
+    return true;
+  }
+  return replica_count > 1 && !holder.is_draining && spread.racks.size() == 1 && holder.rack != spread.racks.front();
+}
+
+std::optional<int> find_redundant_replica(const pb::DataFile& file, const WorkerMap& workers,
+                                          std::uint32_t replica_count) {
+  if (std::cmp_less_equal(file.replicas_size(), replica_count)) return std::nullopt;
+  for (int index = file.replicas_size() - 1; index >= 0; --index) {
+    const pb::Replica& replica = file.replicas(index);
+    if (replica.has_imported() || !is_replica_usable(workers, file.id(), replica)) continue;
+    pb::DataFile others = file;
+    others.mutable_replicas()->DeleteSubrange(index, 1);
+    const ReplicaSpread spread = get_replica_spread(others, workers, DrainPolicy::kVacate);
+    // Users remove imported files without notice.
+    if (spread.has_managed_replica && spread.domains.size() >= replica_count &&
+        !improves_spread(spread, workers.at(replica.worker()), replica_count)) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,339 @@
+#include "coordinator/jobs/dataset_repair.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/health/protection.h"
+#include "coordinator/health/racks.h"
+#include "coordinator/jobs/key_index_tasks.h"
+#include "coordinator/protection/parity_tasks.h"
+#include "coordinator/tasks/file_replicas.h"
+#include "coordinator/tasks/job_support.h"
+#include "coordinator/tasks/retry_budget.h"
+
+namespace pipesort::coordinator {
+
+DatasetRepair::DatasetRepair(JobContext& context, ManifestPointer manifest, bool should_scrub)
+    : context_(context),
+      manifest_(std::move(manifest)),
+      should_scrub_(should_scrub),
+      tasks_(context),
+      encoding_(context),
+      is_parity_scrub_due_(should_scrub) {}
+
+bool DatasetRepair::start(std::function<void()> on_done) {
+  finish_step([] {});
+  on_done_ = std::move(on_done);
+  return !is_finished_;
+}
+
+double DatasetRepair::get_progress() const {
+  return coordinator::get_progress(tasks_.get_processed_bytes(), step_byte_count_);
+}
+
+void DatasetRepair::start_next_step() {
+  if (start_confirmation() || start_scrub() || start_copies() || start_encoding() || start_parity_scrub()) return;
+  if (pb::Manifest manifest = *manifest_; remove_superseded_replicas(manifest) > 0)
+    commit_manifest(std::move(manifest));
+  if (start_key_indexes()) return;
+  remove_draining_key_indexes();
+  problem_ = describe_remaining_damage();
+  finish();
+}
+
+void DatasetRepair::run_step(const std::string& phase, TaskSpecs specs, std::uint64_t byte_count,
+                             TaskGroup::Callback apply_outcomes) {
+  context_.set_phase(phase);
+  step_byte_count_ = byte_count;
+  tasks_.run(std::move(specs), [this, apply_outcomes = std::move(apply_outcomes)](const TaskOutcomes& outcomes) {
+    finish_step([&] { apply_outcomes(outcomes); });
+  });
+}
+
+void DatasetRepair::finish_step(const std::function<void()>& apply_result) {
+  step_byte_count_ = 0;
+  ManifestPointer current = context_.pin_only_dataset(manifest_->header());
+  if (!current) return finish();
+  manifest_ = std::move(current);
+  apply_result();
+  start_next_step();
+}
+
+void DatasetRepair::commit_manifest(pb::Manifest manifest, const std::vector<ReplicaId>& intact_replicas) {
+  context_.update_placement(manifest, intact_replicas);
+  manifest.mutable_header()->set_placement_version(manifest.header().placement_version() + 1);
+  manifest_ = std::make_shared<const pb::Manifest>(std::move(manifest));
+}
+
+void DatasetRepair::finish() {
+  is_finished_ = true;
+  if (const std::function<void()> on_done = std::exchange(on_done_, {})) on_done();
+}
+
+bool DatasetRepair::start_confirmation() {
+  if (!std::exchange(is_confirmation_due_, false)) return false;
+  TaskSpecs specs = plan_confirmations(*manifest_, context_.get_workers(), /*scrub=*/false);
+  if (specs.empty()) return false;
+  const std::uint64_t version = manifest_->header().placement_version();
+  run_step("check", std::move(specs), /*byte_count=*/0, [this, version](const TaskOutcomes& outcomes) {
+    std::string failure = describe_first_failure(outcomes);
+    if (manifest_->header().placement_version() > version) {
+      failure = "its replicas have moved during the check";
+    } else {
+      for (const ReplicaFailure& replica : list_replica_failures(outcomes)) {
+        context_.mark_replica_bad(replica.worker, replica.file_id);
+        is_encoding_due_ = true;
+      }
+    }
+    confirmation_count_ = failure.empty() ? 0 : confirmation_count_ + 1;
+    is_confirmation_due_ = !failure.empty() && confirmation_count_ < kMaxAttemptCount;
+    is_encoding_due_ |= !failure.empty();
+    if (confirmation_count_ >= kMaxAttemptCount) check_failure_ = failure;
+  });
+  return true;
+}
+
+// Every repair reads the replicas that are marked as bad, because the fault behind a mark may have passed.
+bool DatasetRepair::start_scrub() {
+  const WorkerMap& workers = context_.get_workers();
+  TaskSpecs specs =
+      plan_confirmations(*manifest_, /*scrub=*/true, [&](std::uint64_t file_id, const pb::Replica& replica) {
+        return !replica.has_imported() && is_disk_reachable(workers, replica) &&
+               (should_scrub_ || !is_replica_usable(workers, file_id, replica)) &&
+               !scrubbed_replicas_.contains({replica.worker(), file_id});
+      });
+  if (specs.empty()) return false;
+  if (scrub_count_ == kMaxAttemptCount) {
+    check_failure_ =
+        fmt::format("worker {} has not read its replicas in attempt_count={}", specs.begin()->first, scrub_count_);
+    return false;
+  }
+  ++scrub_count_;
+  run_step("check", std::move(specs), /*byte_count=*/0, std::bind_front(&DatasetRepair::apply_scrub, this));
+  return true;
+}
+
+// A failure may be as old as the longest task, so it marks no replica. The confirmation that follows does.
+void DatasetRepair::apply_scrub(const TaskOutcomes& outcomes) {
+  const WorkerMap& workers = context_.get_workers();
+  std::vector<ReplicaId> intact_replicas;
+  for (const auto& [worker, outcome] : outcomes) {
+    if (!outcome.has_succeeded() || !workers.contains(worker)) continue;
+    std::map<std::uint64_t, const pb::FileResult*> failures;
+    for (const pb::FileResult& result : outcome.report.dataset_result().files()) failures[result.file_id()] = &result;
+    for (const pb::DataFile& file : outcome.spec.confirm().files()) {
+      const bool is_marked = workers.at(worker).bad_file_ids.contains(file.id());
+      const bool is_intact = !failures.contains(file.id());
+      if (is_intact && is_marked) intact_replicas.emplace_back(worker, file.id());
+      if (is_intact || is_marked || failures.at(file.id())->is_damaged()) scrubbed_replicas_.emplace(worker, file.id());
+    }
+  }
+  is_confirmation_due_ = true;
+  if (intact_replicas.empty()) return;
+  commit_manifest(*manifest_, intact_replicas);
+  context_.add_event("replicas_found_intact",
+                     fmt::format("dataset {}: replica_count={}", manifest_->header().name(), intact_replicas.size()));
+}
+
+bool DatasetRepair::start_copies() {
+  if (copy_count_ == kMaxAttemptCount) return false;
+  const WorkerMap& workers = context_.get_workers();
+  CopyPlan plan = has_parity() ? plan_rebuilds(storage::ParityIndex(manifest_), workers, avoided_workers_)
+                               : plan_copies(*manifest_, workers, DrainPolicy::kVacate, avoided_workers_);
+  if (!plan.space_shortage.empty()) failure_ = plan.space_shortage;
+  if (plan.specs.empty()) return false;
+  try {
+    context_.reserve_space(plan.space);
+  } catch (const InsufficientSpaceError& error) {
+    failure_ = error.what();
+    return false;
+  }
+  // Where the groups of the rebuilt files are encoded again too, one encoding of all units fills the rows better.
+  if (copy_count_++ == 0 && has_parity() && !plan.has_target_in_own_group) encode_during_copies(plan.space);
+  context_.set_phase("replicate");
+  step_byte_count_ = plan.byte_count;
+  tasks_.run(std::move(plan.specs), [this](const TaskOutcomes& outcomes) {
+    copy_outcomes_ = outcomes;
+    finish_copies();
+  });
+  return true;
+}
+
+// Encodes the units that no rebuilt file would help, while the other disks wait for those of the target.
+void DatasetRepair::encode_during_copies(const SpaceRequirement& copy_space) {
+  is_encoding_ = true;
+  const auto on_done = [this](const ParityEncodingResult& result) {
+    new_groups_ = result.new_groups;
+    is_encoding_ = false;
+    finish_copies();
+  };
+  encoding_.start(remove_lost_columns(storage::ParityIndex(manifest_), context_.get_workers()),
+                  static_cast<int>(manifest_->header().parity_count()), DrainPolicy::kKeep, on_done, copy_space);
+}
+
+void DatasetRepair::finish_copies() {
+  if (is_encoding_ || !copy_outcomes_) return;
+  finish_step([this, outcomes = std::exchange(copy_outcomes_, std::nullopt).value()] {
+    pb::Manifest manifest = *manifest_;
+    const CopyResult copies = apply_copies(manifest, outcomes);
+    manifest.mutable_parity_groups()->Add(new_groups_.begin(), new_groups_.end());
+    if (!std::exchange(new_groups_, {}).empty() || !copies.new_replicas.empty()) {
+      commit_manifest(std::move(manifest), copies.new_replicas);
+    }
+    if (!copies.new_replicas.empty()) {
+      context_.add_event("replicas_restored", fmt::format("dataset {}: replica_count={}", manifest_->header().name(),
+                                                          copies.new_replicas.size()));
+    }
+    scrubbed_replicas_.insert(copies.new_replicas.begin(), copies.new_replicas.end());
+    avoided_workers_ = copies.failed_workers;
+    if (!copies.failure.empty()) failure_ = copies.failure;
+    // The confirmation finds the bad sources behind failed copies, and targets whose disks have changed since.
+    is_confirmation_due_ = is_encoding_due_ = true;
+  });
+}
+
+bool DatasetRepair::start_encoding() {
+  if (!std::exchange(is_encoding_due_, false) || !has_parity() || encoding_count_ == kMaxAttemptCount) return false;
+  ++encoding_count_;
+  // New groups are formed for the replicas that stay.
+  pb::Manifest staying = *manifest_;
+  remove_superseded_replicas(staying);
+  const auto parity_count = static_cast<int>(manifest_->header().parity_count());
+  encoding_.start(std::move(staying), parity_count, DrainPolicy::kVacate, [this](ParityEncodingResult result) {
+    finish_step([&] {
+      if (!result.failure.empty()) failure_ = result.failure;
+      if (!result.has_changed) return;
+      const storage::ParityIndex index(manifest_);
+      pb::Manifest manifest = *manifest_;
+      manifest.mutable_header()->set_parity_unit_record_count(result.manifest.header().parity_unit_record_count());
+      manifest.mutable_parity_groups()->Swap(result.manifest.mutable_parity_groups());
+      for (pb::ParityGroup& group : *manifest.mutable_parity_groups()) {
+        for (pb::DataFile& file : *group.mutable_files()) {
+          if (const pb::DataFile* current = index.find_file(file.id())) file = *current;
+        }
+      }
+      commit_manifest(std::move(manifest));
+      is_confirmation_due_ = true;
+    });
+  });
+  return true;
+}
+
+bool DatasetRepair::start_parity_scrub() {
+  if (!std::exchange(is_parity_scrub_due_, false) || !has_parity()) return false;
+  ScrubPlan plan = plan_parity_scrubs(storage::ParityIndex(manifest_), context_.get_workers());
+  run_step("check", std::move(plan.specs), plan.byte_count, std::bind_front(&DatasetRepair::apply_parity_scrub, this));
+  return true;
+}
+
+void DatasetRepair::apply_parity_scrub(const TaskOutcomes& outcomes) {
+  is_confirmation_due_ = is_encoding_due_ = true;
+  if (const std::string failure = describe_first_failure(outcomes); !failure.empty()) {
+    is_parity_scrub_due_ = ++parity_scrub_count_ < kMaxAttemptCount;
+    if (!is_parity_scrub_due_) check_failure_ = failure;
+  }
+  std::set<std::uint64_t> wrong_file_ids;
+  for (const ReplicaFailure& failure : list_replica_failures(outcomes)) {
+    context_.add_event("wrong_parity_found", failure.message);
+    wrong_file_ids.insert(failure.file_id);
+  }
+  if (wrong_file_ids.empty()) return;
+  // Such a file has valid checksums, so any check would clear a mark. Under a new ID it is an erasure for good.
+  pb::Manifest manifest = *manifest_;
+  for (pb::ParityGroup& group : *manifest.mutable_parity_groups()) {
+    for (pb::DataFile& file : *group.mutable_files()) {
+      if (!wrong_file_ids.contains(file.id())) continue;
+      file.set_id(context_.generate_id());
+      file.clear_replicas();
+    }
+  }
+  commit_manifest(std::move(manifest));
+}
+
+std::size_t DatasetRepair::remove_superseded_replicas(pb::Manifest& manifest) const {
+  const WorkerMap& workers = context_.get_workers();
+  const ReplicationTarget target = get_replication_target(manifest.header(), workers);
+  std::size_t removed_count = 0;
+  for (pb::DataFile* file : list_files(manifest)) {
+    if (!target.is_met(get_replica_spread(*file, workers, DrainPolicy::kVacate))) continue;
+    removed_count += remove_replicas(*file, [&](const pb::Replica& replica) {
+      const auto worker = workers.find(replica.worker());
+      if (worker == workers.end() || worker->second.is_draining) return true;
+      // A mirror or a shared file takes no managed space, and is of use again when its worker returns.
+      if (replica.has_imported() && !worker->second.is_live) return false;
+      return !is_replica_usable(workers, file->id(), replica);
+    });
+    while (const std::optional<int> index = find_redundant_replica(*file, workers, target.domain_count)) {
+      file->mutable_replicas()->DeleteSubrange(*index, 1);
+      ++removed_count;
+    }
+  }
+  return removed_count;
+}
+
+// Lookups also work without an index, so one that cannot be written does not fail the job.
+bool DatasetRepair::start_key_indexes() {
+  TaskSpecs specs = plan_key_indexes(*manifest_, context_.get_workers());
+  if (specs.empty() || key_index_count_ == kMaxAttemptCount) return false;
+  ++key_index_count_;
+  run_step("index", std::move(specs), /*byte_count=*/0, [this](const TaskOutcomes& outcomes) {
+    pb::Manifest manifest = *manifest_;
+    const std::vector<ReplicaId> replicas = apply_key_indexes(manifest, outcomes);
+    // Only a lost task is worth reading the partitions again.
+    if (describe_first_failure(outcomes).empty()) key_index_count_ = kMaxAttemptCount;
+    if (replicas.empty()) return;
+    commit_manifest(std::move(manifest), replicas);
+    context_.add_event("key_indexes_restored",
+                       fmt::format("dataset {}: index_count={}", manifest_->header().name(), replicas.size()));
+    scrubbed_replicas_.insert(replicas.begin(), replicas.end());
+    is_confirmation_due_ = true;
+  });
+  return true;
+}
+
+// An index holds keys, so one that could not be moved must not stay on a worker that is retired.
+void DatasetRepair::remove_draining_key_indexes() {
+  pb::Manifest manifest = *manifest_;
+  std::size_t removed_count = 0;
+  for (pb::Partition& partition : *manifest.mutable_partitions()) {
+    for (pb::KeyIndex& index : *partition.mutable_key_indexes()) {
+      removed_count += remove_replicas(*index.mutable_file(),
+                                       std::bind_front(is_holder_draining, std::cref(context_.get_workers())));
+    }
+  }
+  if (removed_count > 0) commit_manifest(std::move(manifest));
+}
+
+std::string DatasetRepair::describe_remaining_damage() const {
+  const pb::DatasetHeader& header = manifest_->header();
+  const storage::ParityIndex index(manifest_);
+  const WorkerMap& workers = context_.get_workers();
+  const Protection protection(index, workers);
+  const ReplicationTarget target = get_replication_target(header, workers);
+  std::size_t degraded_count = 0;
+  bool lacks_rack = false;
+  std::string cause = failure_;
+  for (const pb::Partition& partition : manifest_->partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      const ReplicaSpread spread = get_replica_spread(file, workers, DrainPolicy::kVacate);
+      degraded_count += spread.domains.size() < target.domain_count ? 1 : 0;
+      lacks_rack |= target.lacks_rack(spread);
+      if (protection.get_file_tolerance(file) < 0) cause = describe_file(file) + " has no usable replica";
+    }
+  }
+  if (degraded_count > 0) {
+    return fmt::format("dataset {} has file_count={} files with fewer than replica_count={} replicas: {}",
+                       header.name(), degraded_count, header.replica_count(), cause);
+  }
+  if (has_parity() && std::cmp_less(get_staying_tolerance(index, workers), header.parity_count())) {
+    return fmt::format("dataset {} has tolerated_loss_count={}, but parity_count={}: {}", header.name(),
+                       get_staying_tolerance(index, workers), header.parity_count(), cause);
+  }
+  if (lacks_rack || (has_parity() && can_parity_survive_rack_loss(workers) &&
+                     get_staying_tolerance(index, workers, &WorkerInfo::rack) < 1)) {
+    return fmt::format("dataset {} does not survive the loss of a rack: {}", header.name(), cause);
+  }
+  return is_checked() ? "" : fmt::format("dataset {} could not be checked: {}", header.name(), check_failure_);
+}
+
+}  // namespace pipesort::coordinator

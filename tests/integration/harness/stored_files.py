@@ -1,0 +1,38 @@
+"""Where the files of a dataset are listed and stored."""
+
+from pathlib import Path
+
+from harness.api import configure_coordinator
+
+
+def get_condition(cluster, name="data"):
+    dataset = cluster.list_datasets()[name]
+    return dataset["health"], dataset["tolerated_loss_count"]
+
+
+def list_locations(cluster, name="data"):
+    """Returns the replicas of each data file, as `manifest` prints them."""
+    partitions = cluster.run_json("manifest", name)["partitions"]
+    return [file["locations"] for partition in partitions for file in partition["files"]]
+
+
+def list_data_files(cluster, node_pattern="*"):
+    return sorted(cluster.directory.glob(f"worker-{node_pattern}/disk-*/data/*/*.dat"))
+
+
+def list_missing_paths(cluster, name="data"):
+    paths = [Path(location["path"]) for locations in list_locations(cluster, name) for location in locations]
+    return [path for path in paths if not path.exists()]
+
+
+def get_node_index(location):
+    return int(location["worker"].removeprefix("worker-"))
+
+
+def set_repair_delay(cluster, repair_delay):
+    configure_coordinator(cluster, repair_delay=repair_delay)
+    cluster.restart("coordinator", 0)
+
+
+def wait_for_phase(cluster, job_id, phase):
+    cluster.wait_for_status(job_id, lambda status: status["phase"] == phase, f"phase={phase}")

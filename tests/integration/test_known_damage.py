@@ -1,0 +1,78 @@
+"""Damage that a read or a check has met counts until it is repaired or disproved."""
+
+from pathlib import Path
+
+import pytest
+from harness.corruption import flip_byte
+from harness.disk_images import use_disk_images
+from harness.program import EXIT_FAILED
+from harness.records import assert_same_records, make_records
+from harness.stored_files import get_condition, get_node_index, list_locations, set_repair_delay
+from harness.waiting import wait_until
+
+RECORDS = make_records(60_000)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(nodes=3, disks=2, failure_timeout="4s")
+    set_repair_delay(cluster, "1h")
+    return cluster
+
+
+@pytest.mark.core
+@pytest.mark.parametrize("damage", ["bad block", ".dat", ".crc"])
+def test_damage_that_get_has_met_outlasts_a_restart_of_all_processes(cluster, damage):
+    cluster.put_bytes("data", RECORDS)
+    first, second = list_locations(cluster)[0]
+    if damage == "bad block":
+        flip_byte(first["path"], 7)
+    else:
+        Path(first["path"]).with_suffix(damage).unlink()
+    assert_same_records(cluster.get_bytes("data"), RECORDS)
+    wait_until(lambda: get_condition(cluster) == ("degraded", 0), "the damage is known", 20)
+    cluster.restart("coordinator", 0)
+    assert get_condition(cluster) == ("degraded", 0)
+    cluster.stop()
+    cluster.start()
+    assert get_condition(cluster) == ("degraded", 0)
+
+    set_repair_delay(cluster, "1s")
+    wait_until(lambda: get_condition(cluster) == ("healthy", 1), "the dataset is repaired")
+    wait_until(lambda: not list(cluster.directory.glob("worker-*/disk-*/data/*/*.bad")), "the bad replica is gone")
+    cluster.kill("worker", get_node_index(second))
+    assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+def test_rm_deletes_the_damage_file(cluster):
+    cluster.put_bytes("data", RECORDS)
+    path = Path(list_locations(cluster)[0][0]["path"])
+    flip_byte(path, 7)
+    cluster.get_bytes("data")
+    wait_until(path.with_suffix(".bad").exists, "the damage is stored", 20)
+    cluster.run("rm", "data")
+    wait_until(lambda: not path.parent.exists(), "the dataset's directory is deleted")
+
+
+def test_repair_clears_the_mark_of_a_replica_that_reads_correctly_again(cluster):
+    cluster.put_bytes("data", RECORDS, "--replicas", 1)
+    path = list_locations(cluster)[0][0]["path"]
+    flip_byte(path, 7)
+    cluster.run("verify", "data", expected_exit_code=EXIT_FAILED)
+    cluster.run("repair", expected_exit_code=EXIT_FAILED)
+    flip_byte(path, 7)
+    assert cluster.run_json("repair")["counters"]["replicas_found_intact"] == 1
+    cluster.stop()
+    cluster.start()
+    assert get_condition(cluster) == ("healthy", 0)
+
+
+def test_read_of_a_dead_ext4_disk_marks_it_as_failed(cluster):
+    with use_disk_images(cluster, [cluster.list_disks(0)[1]]) as (image,):
+        cluster.put_bytes("data", RECORDS)
+        cluster.stop()
+        cluster.start()
+        image.shut_down()
+        assert_same_records(cluster.get_bytes("data"), RECORDS)
+        wait_until(lambda: cluster.list_nodes()["worker-0"]["disks"][1]["failure"], "the disk has failed", 20)
+        assert get_condition(cluster) == ("degraded", 0)
