@@ -35,6 +35,9 @@ ExportLedger::ExportLedger(TermState& term, const Membership& membership, TaskDi
   if (entry == entries.end()) return;
   const auto ledger = parse_catalog_entry<pb::ExportLedgerRecord>(*entry);
   last_attempt_ = ledger.last_attempt();
+  for (const auto& [worker, directories] : ledger.remaining_exports()) {
+    remaining_exports_[worker] = {directories.names().begin(), directories.names().end()};
+  }
   for (const pb::ExportCleanup& record : ledger.cleanups()) {
     Cleanup& cleanup = cleanups_[record.task().marker().attempt()] = {record, {}};
     cleanup.record.clear_workers();
@@ -139,6 +142,17 @@ void ExportLedger::stage_job_end(const std::string& job_id) {
   term_.catalog.run_after_commit([this] { handle_tick(); });
 }
 
+void ExportLedger::set_remaining_exports(const std::string& worker, std::set<std::string> directories) {
+  if (get_remaining_exports(worker) == directories) return;
+  remaining_exports_[worker] = std::move(directories);
+  has_changed_ = true;
+}
+
+std::set<std::string> ExportLedger::get_remaining_exports(const std::string& worker) const {
+  const auto entry = remaining_exports_.find(worker);
+  return entry == remaining_exports_.end() ? std::set<std::string>() : entry->second;
+}
+
 void ExportLedger::handle_registration(const std::string& worker) {
   for (auto& [attempt, cleanup] : cleanups_) {
     const auto entry = cleanup.workers.find(worker);
@@ -194,6 +208,10 @@ void ExportLedger::stage_record() {
   for (const auto& [attempt, cleanup] : cleanups_) {
     pb::ExportCleanup& record = *ledger.add_cleanups() = cleanup.record;
     for (const auto& entry : cleanup.workers) record.add_workers(entry.first);
+  }
+  std::erase_if(remaining_exports_, [](const auto& entry) { return entry.second.empty(); });
+  for (const auto& [worker, directories] : remaining_exports_) {
+    (*ledger.mutable_remaining_exports())[worker].mutable_names()->Assign(directories.begin(), directories.end());
   }
   term_.catalog.put(kExportLedgerKey, ledger);
   has_changed_ = false;

@@ -40,6 +40,10 @@ class ExportLedger {
   // Starts the cleanup after the commit. Ignores a job without an attempt.
   void stage_job_end(const std::string& job_id);
 
+  // These keep what a draining worker held when it was last asked, for a later leader. The next tick stages a change.
+  void set_remaining_exports(const std::string& worker, std::set<std::string> directories);
+  std::set<std::string> get_remaining_exports(const std::string& worker) const;
+
   void handle_registration(const std::string& worker);
   void handle_tick();
 
@@ -68,6 +72,7 @@ class ExportLedger {
   std::uint64_t last_attempt_ = 0;
   // By the number of the job's last attempt.
   std::map<std::uint64_t, Cleanup> cleanups_;
+  std::map<std::string, std::set<std::string>> remaining_exports_;
   bool has_changed_ = false;
 };
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,6 +53,16 @@ class JobContext {
   virtual std::vector<ManifestPointer> pin_all_datasets() = 0;
   // Replaces those pins by one, and returns the current manifest. Returns null if it is no longer one of those.
   virtual ManifestPointer pin_only_dataset(const pb::DatasetHeader& header) = 0;
+
+  // Returns every dataset, also those that have lost their name but still have a reader or a job.
+  virtual std::vector<ManifestPointer> list_all_datasets() const = 0;
+  // See ExportLedger.
+  virtual std::set<std::uint64_t> list_changing_export_ids() const = 0;
+
+  // See the fields of JobRecord with these names.
+  virtual const google::protobuf::RepeatedPtrField<std::string>& get_path_prefixes() const = 0;
+  virtual std::map<std::string, std::uint64_t> get_listed_file_counts() const = 0;
+  virtual void commit_listed_file_counts(const std::map<std::string, std::uint64_t>& file_counts) = 0;
 
   // The ID under which the job writes its output. Committed before start(); its files are deleted unless it is
   // published.

@@ -23,7 +23,10 @@ pb::WorkerRecord make_record(const WorkerInfo& worker, bool is_awaited) {
   record.set_version(worker.version);
   record.set_failure_domain(worker.failure_domain);
   record.set_rack(worker.rack);
-  for (const pb::DiskStatus& disk : worker.disks) record.add_disk_directories(disk.directory());
+  for (const pb::DiskStatus& disk : worker.disks) {
+    record.add_disk_directories(disk.directory());
+    record.add_disk_ids(disk.disk_id());
+  }
   record.set_is_live(worker.is_live || is_awaited);
   record.set_is_draining(worker.is_draining);
   if (worker.slowness) *record.mutable_slowness() = *worker.slowness;
@@ -44,6 +47,9 @@ Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& rec
     worker.is_draining = record.is_draining();
     if (record.has_slowness()) worker.slowness = record.slowness();
     for (const std::string& directory : record.disk_directories()) worker.disks.emplace_back().set_directory(directory);
+    for (int index = 0; index < std::min(record.disk_ids_size(), record.disk_directories_size()); ++index) {
+      worker.disks[index].set_disk_id(record.disk_ids(index));
+    }
     sessions_[record.name()] = {};
     if (record.is_live()) awaited_names_.insert(record.name());
   }
@@ -69,7 +75,7 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   if (!workers_.contains(name) && workers_.size() >= kMaxWorkerCount) {
     throw RefusedError("worker {} would exceed max_worker_count={}", name, kMaxWorkerCount);
   }
-  if (is_connected(name)) check_name_conflict(registration);
+  if (is_awaited(name) || (workers_.contains(name) && workers_.at(name).is_live)) check_name_conflict(registration);
   if (!std::exchange(has_any_registration_, true)) {
     for (const std::string& awaited : awaited_names_) sessions_.at(awaited).received_seconds = term_.get_seconds();
   }

@@ -36,7 +36,9 @@ void reset_export_task(const JobContext& context, const ExportLedger& ledger, pb
   pb::ExportMarker& marker = *task.mutable_marker() = {};
   marker.set_format_version(kMarkerFormatVersion);
   marker.set_job_id(context.get_job_id());
-  marker.set_requested_job_id(task.base_job_id().empty() ? context.get_job_id() : task.base_job_id());
+  marker.set_requested_job_id(context.get_requested_job_id());
+  task.set_succeeded_attempt_id(context.get_succeeded_attempt_id());
+  *task.mutable_path_prefixes() = context.get_path_prefixes();
   const std::set<std::uint64_t> attempts = ledger.list_unsuccessful_attempts();
   task.mutable_unsuccessful_attempts()->Assign(attempts.begin(), attempts.end());
 }
@@ -62,7 +64,7 @@ void refuse_imported_export_files(JobContext& context, const pb::ExportTask& tas
   const bool defers_removal = may_replace && inspected_workers.size() < context.get_workers().size();
   if (files.empty() && !defers_removal) return;
   const ImportedFileSet removed_files(files);
-  for (const ManifestPointer& dataset : context.pin_all_datasets()) {
+  for (const ManifestPointer& dataset : context.list_all_datasets()) {
     const pb::Replica* replica = removed_files.find_replica(*dataset);
     if (replica == nullptr && defers_removal) replica = find_uninspected_replica(*dataset, task, inspected_workers);
     if (replica == nullptr) continue;

@@ -5,6 +5,7 @@
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/import_layout.h"
 #include "coordinator/jobs/import_listing.h"
+#include "coordinator/jobs/imported_exports.h"
 #include "coordinator/jobs/ingest.h"
 #include "coordinator/jobs/mirror_comparison.h"
 #include "coordinator/protection/encoding_tasks.h"
@@ -21,7 +22,12 @@ namespace {
 class ImportJob final : public Job {
  public:
   ImportJob(pb::ImportRequest request, JobContext& context)
-      : request_(std::move(request)), context_(context), tasks_(context), pre_commit_(context), ingest_(context) {
+      : request_(std::move(request)),
+        context_(context),
+        tasks_(context),
+        pre_commit_(context),
+        ingest_(context),
+        retries_(context) {
     if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
     record::validate_record_size(request_.record_size());
     for (const std::string& glob : list_globs(request_)) validate_worker_path("glob", glob);
@@ -37,9 +43,17 @@ class ImportJob final : public Job {
     if (request_.parity()) resolve_protection(request_.replica_count(), true, context_.get_workers(), protection_);
     if (request_.replica_count() == 0) request_.set_replica_count(1);
     if (request_.replica_count() > 1) resolve_replica_count(request_.replica_count(), context_.get_workers());
-    TaskSpecs specs = plan_import_listing(request_, context_.get_workers());
-    context_.set_phase("list");
-    tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) { register_files(outcomes); });
+    list_input();
+  }
+
+  void handle_tick() override {
+    if (!changing_file_) return;
+    if (!context_.list_changing_export_ids().contains(changing_file_->export_id)) return list_input();
+    if (context_.get_seconds() - listing_seconds_ < context_.get_options().failure_timeout_seconds) return;
+    throw RefusedError(
+        "{} belongs to an export that is being removed, replaced or restored; that ends when all workers are up and "
+        "can use their export roots",
+        changing_file_->description);
   }
 
   void fill_status(pb::JobStatus& status) const override {
@@ -51,18 +65,60 @@ class ImportJob final : public Job {
   }
 
  private:
-  void register_files(const TaskOutcomes& outcomes) {
+  bool is_shared() const { return request_.mode() == pb::ImportRequest::shared; }
+
+  void list_input() {
+    TaskSpecs specs = plan_import_listing(request_, context_.get_workers());
+    for (auto& [worker, spec] : specs) *spec.mutable_list()->mutable_path_prefixes() = context_.get_path_prefixes();
+    changing_export_ids_ = context_.list_changing_export_ids();
+    changing_file_.reset();
+    context_.set_phase("list");
+    tasks_.run(std::move(specs), std::bind_front(&ImportJob::handle_listing, this));
+  }
+
+  void handle_listing(const TaskOutcomes& outcomes) {
+    const auto is_lost = [](const auto& entry) { return entry.second.report.failure().is_loss(); };
+    if (is_shared() && std::ranges::any_of(outcomes, is_lost)) {
+      retries_.record_failure(describe_first_failure(outcomes));
+      return list_input();
+    }
     require_import_answers(outcomes);
+    require_complete_roots(request_, outcomes);
+    changing_export_ids_.merge(context_.list_changing_export_ids());
+    changing_file_ = find_file_of_exports(outcomes, changing_export_ids_);
+    listing_seconds_ = context_.get_seconds();
+    if (changing_file_) return context_.set_phase("waiting_for_export");
+    validate_imported_exports(request_, outcomes);
+    register_files(outcomes);
+  }
+
+  // A job that starts again, as after a failover, may find that a worker or a file has gone.
+  void check_file_counts() {
+    std::map<std::string, std::uint64_t> file_counts;
+    for (const ImportSource& source : sources_) {
+      ++file_counts[request_.mode() == pb::ImportRequest::local ? source.holders.front().worker() : ""];
+    }
+    for (const auto& [worker, earlier_count] : context_.get_listed_file_counts()) {
+      if (file_counts[worker] >= earlier_count) continue;
+      throw Error(ErrorCode::kFailed,
+                  "the import had listed file_count={} files{} before it started again, but finds {}", earlier_count,
+                  worker.empty() ? "" : " on worker " + worker, file_counts[worker]);
+    }
+    context_.commit_listed_file_counts(file_counts);
+  }
+
+  void register_files(const TaskOutcomes& outcomes) {
     ImportListings listings;
     for (const auto& [worker, outcome] : outcomes) {
       const pb::DatasetTaskResult& result = outcome.report.dataset_result();
       listings[worker].assign(result.listed_files().begin(), result.listed_files().end());
-      if (request_.mode() != pb::ImportRequest::shared || listings.size() == 1) {
+      if (!is_shared() || listings.size() == 1) {
         storage::merge_skipped_paths(skipped_, result.skipped(), worker + ":");
       }
     }
     sources_ = resolve_import_sources(request_.mode(), listings, context_.get_workers());
     validate_sources(sources_, listings.size());
+    check_file_counts();
     manifest_ = lay_out_import(request_, sources_, listings.size(), context_.get_workers(),
                                [this] { return context_.generate_id(); });
     record_sources(outcomes);
@@ -70,9 +126,10 @@ class ImportJob final : public Job {
     context_.add_event("files_listed", fmt::format("file_count={} record_count={}", sources_.size(), record_count_));
     if (request_.mode() != pb::ImportRequest::mirrored) return start_commit();
     context_.set_phase("compare");
-    tasks_.run(plan_mirror_scans(manifest_), [this](const TaskOutcomes& scans) {
+    TaskSpecs specs = plan_mirror_scans(manifest_.header(), sources_, [this] { return context_.generate_id(); });
+    tasks_.run(std::move(specs), [this](const TaskOutcomes& scans) {
       require_import_answers(scans);
-      compare_mirrors(manifest_, scans);
+      compare_mirrors(sources_, scans);
       start_commit();
     });
   }
@@ -98,9 +155,20 @@ class ImportJob final : public Job {
       manifest_.mutable_header()->MergeFrom(protection_);
       return ingest_.start(std::exchange(manifest_, {}), std::move(sources_));
     }
-    sources_ = {};
-    pre_commit_.start(std::move(manifest_),
-                      [this](PreCommitResult result) { publish_or_fail(context_, std::move(result)); });
+    if (!is_shared()) sources_ = {};
+    commit_manifest(std::move(manifest_));
+  }
+
+  // Any worker can read a shared file instead of one that was lost.
+  void commit_manifest(pb::Manifest manifest) {
+    pre_commit_.start(std::move(manifest), [this](PreCommitResult result) {
+      if (result.lost_file_ids.empty() || !is_shared() ||
+          !replace_lost_holders(result.manifest, sources_, context_.get_workers())) {
+        return publish_or_fail(context_, std::move(result));
+      }
+      retries_.record_failure(result.loss_description);
+      commit_manifest(std::move(result.manifest));
+    });
   }
 
   void validate_sources(const std::vector<ImportSource>& sources, std::size_t worker_count) const {
@@ -133,8 +201,14 @@ class ImportJob final : public Job {
   TaskGroup tasks_;
   PreCommit pre_commit_;
   Ingest ingest_;
+  RetryBudget retries_;
+  // Those at the start and at the end of the latest listing.
+  std::set<std::uint64_t> changing_export_ids_;
+  // Set while the job waits for the cleanup of that export.
+  std::optional<FileOfExport> changing_file_;
+  double listing_seconds_ = 0;
   pb::DatasetHeader protection_;
-  // Until the commit starts.
+  // Until the commit starts, unless the files are shared.
   std::vector<ImportSource> sources_;
   pb::Manifest manifest_;
   std::uint64_t record_count_ = 0;

@@ -12,11 +12,10 @@ namespace {
 // none.
 std::vector<std::string> list_addressed_workers(const pb::ImportRequest& request, const WorkerMap& workers) {
   std::vector<std::string> names(request.workers().begin(), request.workers().end());
-  const bool has_expected_count = request.has_expected_file_count() || request.has_expected_record_count();
   if (names.empty()) {
     for (const auto& [name, worker] : workers) {
       const bool is_optional =
-          (worker.is_draining && has_expected_count) || request.mode() == pb::ImportRequest::shared;
+          (worker.is_draining && has_expected_count(request)) || request.mode() == pb::ImportRequest::shared;
       if (worker.is_live || !is_optional) names.push_back(name);
     }
   }
@@ -53,6 +52,16 @@ TaskSpecs plan_import_listing(const pb::ImportRequest& request, const WorkerMap&
 void require_import_answers(const TaskOutcomes& outcomes) {
   if (const std::string failure = describe_first_failure(outcomes); !failure.empty()) {
     throw Error(ErrorCode::kFailed, "import needs an answer from every addressed worker: {}", failure);
+  }
+}
+
+void require_complete_roots(const pb::ImportRequest& request, const TaskOutcomes& outcomes) {
+  if (has_expected_count(request) || request.mode() == pb::ImportRequest::shared) return;
+  for (const auto& [worker, outcome] : outcomes) {
+    const auto& failures = outcome.report.dataset_result().import_root_failures();
+    if (failures.empty()) continue;
+    throw InvalidInputError("{}; mount it, or pass --expect-files or --expect-records",
+                            attribute_error(worker, failures[0]));
   }
 }
 

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <filesystem>
 #include <tuple>
+#include <utility>
 
+#include "coordinator/tasks/file_replicas.h"
 #include "util/error.h"
 
 namespace pipesort::coordinator {
@@ -130,6 +132,22 @@ std::vector<ImportSource> resolve_import_sources(pb::ImportRequest::Mode mode, c
       is_local ? resolve_local_sources(listings) : resolve_common_sources(mode, listings);
   std::ranges::stable_sort(sources, {}, &ImportSource::glob_index);
   return sources;
+}
+
+bool replace_lost_holders(pb::Manifest& manifest, const std::vector<ImportSource>& sources, const WorkerMap& workers) {
+  auto source = sources.begin();
+  std::uint64_t end_record = 0;
+  for (pb::DataFile* file : list_files(manifest)) {
+    for (; end_record == source->record_count; ++source) end_record = 0;
+    const std::uint64_t first_record = std::exchange(end_record, end_record + file->record_count());
+    if (!file->replicas().empty()) continue;
+    std::vector<pb::Replica> holders = source->holders;
+    std::erase_if(holders, [&](const pb::Replica& holder) { return !is_replica_usable(workers, file->id(), holder); });
+    if (holders.empty()) return false;
+    pb::ImportedFile& imported = *(*file->add_replicas() = holders[file->id() % holders.size()]).mutable_imported();
+    imported.set_offset(imported.offset() + first_record * manifest.header().record_size());
+  }
+  return true;
 }
 
 }  // namespace pipesort::coordinator

@@ -28,4 +28,8 @@ struct ImportSource {
 std::vector<ImportSource> resolve_import_sources(pb::ImportRequest::Mode mode, const ImportListings& listings,
                                                  const WorkerMap& workers);
 
+// Gives each file of `manifest` that has no replica another usable holder of its source. `manifest` is the result of
+// lay_out_import() for `sources`. Returns false if a file has none.
+bool replace_lost_holders(pb::Manifest& manifest, const std::vector<ImportSource>& sources, const WorkerMap& workers);
+
 }  // namespace pipesort::coordinator

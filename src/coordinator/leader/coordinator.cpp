@@ -184,11 +184,12 @@ void Coordinator::handle_tick() {
   state_->end_input();
 }
 
-pb::JobStatus Coordinator::submit_job(const pb::JobRequest& request, const std::string& client_name) {
+pb::JobStatus Coordinator::submit_job(const pb::JobRequest& request, const std::string& client_name,
+                                      const std::vector<std::string>& path_prefixes) {
   state_->begin_input();
   // Workers that have registered since the last tick are committed with the job, so that a new leader awaits them.
   state_->cluster.membership.stage_changed_records();
-  const std::string job_id = state_->queue.submit_job(request, client_name);
+  const std::string job_id = state_->queue.submit_job(request, client_name, path_prefixes);
   state_->end_input();
   return get_job_status(job_id);
 }
@@ -199,7 +200,7 @@ bool Coordinator::is_check_pending(const pb::JobRequest& request) const {
 
 pb::JobStatus Coordinator::cancel_job(const std::string& job_id) {
   state_->begin_input();
-  if (JobRunner* job = state_->queue.find_job(job_id)) job->abort(CancelledError("the job was cancelled"));
+  if (JobRunner* job = state_->queue.find_job(job_id)) job->cancel();
   pb::JobStatus status = get_job_status(job_id);
   state_->end_input();
   return status;
@@ -283,7 +284,7 @@ pb::DatasetList Coordinator::list_datasets() const {
 pb::DatasetList Coordinator::find_importing_datasets(const pb::ImportedFile& file) const {
   const ImportedFileSet files({&file, 1});
   pb::DatasetList list;
-  for (const DatasetPin& dataset : state_->cluster.datasets.list_named()) {
+  for (const DatasetPin& dataset : state_->cluster.datasets.list_all()) {
     if (files.find_replica(*dataset->get_manifest()) == nullptr) continue;
     *list.add_datasets() = dataset->get_status(state_->cluster.membership);
   }

@@ -45,7 +45,8 @@ class Coordinator {
   // Queues a job, or returns the earlier job with the same ID and request. Throws RefusedError if that has succeeded,
   // but its result is gone or its input has changed. While workers check that, it throws UnavailableError, and
   // is_check_pending() holds until a notify_job_changed().
-  pb::JobStatus submit_job(const pb::JobRequest& request, const std::string& client_name = "");
+  pb::JobStatus submit_job(const pb::JobRequest& request, const std::string& client_name = "",
+                           const std::vector<std::string>& path_prefixes = {});
   bool is_check_pending(const pb::JobRequest& request) const;
   // Returns the terminal status, which is that of the job's own outcome if it had finished already.
   pb::JobStatus cancel_job(const std::string& job_id);

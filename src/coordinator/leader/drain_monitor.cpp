@@ -13,6 +13,7 @@ constexpr double kListingIntervalSeconds = 2;
 void DrainMonitor::handle_tick() {
   const WorkerMap& workers = cluster_.membership.get_workers();
   for (const auto& [name, worker] : workers) {
+    if (has_current_listing(name)) cluster_.exports.set_remaining_exports(name, list_remaining_exports(name));
     // A task may be changing its exports.
     if (!worker.is_draining || !worker.is_live || cluster_.tasks.has_tasks(name)) continue;
     if (has_current_listing(name) && list_remaining_exports(name).empty()) continue;
@@ -50,6 +51,8 @@ void DrainMonitor::request_listing(const std::string& worker) {
 }
 
 void DrainMonitor::discard_listing(const std::string& worker) {
+  const WorkerMap& workers = cluster_.membership.get_workers();
+  if (!workers.contains(worker) || !workers.at(worker).is_draining) cluster_.exports.set_remaining_exports(worker, {});
   if (const auto discarded = listings_.extract(worker))
     cluster_.tasks.release_task(discarded.mapped().task_id.value_or(0));
 }
@@ -95,7 +98,8 @@ void DrainMonitor::fill_node_status(const WorkerInfo& worker, pb::NodeStatus& st
 }
 
 void DrainMonitor::refuse_remaining_exports(const std::string& worker) const {
-  const std::set<std::string> exports = list_remaining_exports(worker);
+  const std::set<std::string> exports =
+      has_current_listing(worker) ? list_remaining_exports(worker) : cluster_.exports.get_remaining_exports(worker);
   if (exports.empty()) return;
   throw RefusedError(
       "worker {0} holds a part of the exports [{1}]: start it and run `nodes retire {0}`, or pass --force to give up "

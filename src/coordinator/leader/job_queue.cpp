@@ -137,7 +137,8 @@ std::string JobQueue::choose_attempt_id(const std::string& requested_job_id, con
   throw RefusedError("job_id={} has no attempt number left", requested_job_id);
 }
 
-std::string JobQueue::submit_job(pb::JobRequest request, const std::string& client_name) {
+std::string JobQueue::submit_job(pb::JobRequest request, const std::string& client_name,
+                                 const std::vector<std::string>& path_prefixes) {
   const std::string kind = get_job_kind(request);
   if (request.job_id().empty()) request.set_job_id(kind + "-" + format_id(cluster_.term.environment.generate_id()));
   validate_name("job_id", request.job_id());
@@ -166,6 +167,7 @@ std::string JobQueue::submit_job(pb::JobRequest request, const std::string& clie
   if (request.retry_failed()) record.set_base_job_id(request.job_id());
   if (succeeded != nullptr) record.set_succeeded_attempt_id(succeeded->status().job_id());
   record.set_argument_fingerprint(compute_argument_fingerprint(request));
+  record.mutable_path_prefixes()->Assign(path_prefixes.begin(), path_prefixes.end());
   request.set_job_id(job_id);
   pb::JobStatus& status = *record.mutable_status();
   status.set_job_id(job_id);

@@ -20,7 +20,8 @@ class JobQueue {
 
   // Commits a new job, unless an earlier one with its ID answers the request. Returns the ID of either. Throws
   // CheckPendingError while is_check_pending().
-  std::string submit_job(pb::JobRequest request, const std::string& client_name = "");
+  std::string submit_job(pb::JobRequest request, const std::string& client_name = "",
+                         const std::vector<std::string>& path_prefixes = {});
   bool is_check_pending(const pb::JobRequest& request) const { return result_checker_.is_pending(request); }
   // Throws what submit_job() would throw for the names in `request`.
   void check_names(const pb::JobRequest& request) const;

@@ -349,6 +349,18 @@ ManifestPointer JobRunner::find_replaced_dataset() const {
   return cluster_.datasets.get_by_name(names.output)->get_manifest();
 }
 
+std::vector<ManifestPointer> JobRunner::list_all_datasets() const {
+  std::vector<ManifestPointer> manifests;
+  for (const DatasetPin& dataset : cluster_.datasets.list_all()) manifests.push_back(dataset->get_manifest());
+  return manifests;
+}
+
+void JobRunner::commit_listed_file_counts(const std::map<std::string, std::uint64_t>& file_counts) {
+  *record_.mutable_listed_file_counts() = {file_counts.begin(), file_counts.end()};
+  stage_record();
+  term_.catalog.commit();
+}
+
 std::vector<ManifestPointer> JobRunner::pin_all_datasets() {
   std::vector<ManifestPointer> manifests;
   for (const DatasetPin& dataset : cluster_.datasets.list_all()) {
@@ -589,6 +601,14 @@ void JobRunner::publish(pb::Manifest manifest) {
 void JobRunner::succeed() {
   term_.catalog.stage_and_commit([this] { stage_end(pb::JobStatus::succeeded); });
   cluster_.membership.announce_catalog_version();
+}
+
+void JobRunner::cancel() {
+  if (!get_request().has_unexport() || !cluster_.exports.has_begun(get_job_id())) {
+    return abort(CancelledError("the job was cancelled"));
+  }
+  add_event("unexport_deferred", "the removal had begun before the cancellation, so the workers finish it");
+  succeed();
 }
 
 void JobRunner::abort(const Error& error) {

@@ -80,6 +80,8 @@ class JobRunner final : public ResumableJobContext {
   void requeue();
   // The code of `error` is kCancelled or the reason of a failure.
   void abort(const Error& error);
+  // Ends the job as cancelled, or as succeeded if its effect can no longer be prevented.
+  void cancel();
   pb::PutAllocation allocate_put_files(const pb::PutAllocationRequest& request);
   // Throws RefusedError, without failing the job, if another client has requested the commit of other records.
   void commit_put(const pb::PutCommitRequest& request);
@@ -100,6 +102,17 @@ class JobRunner final : public ResumableJobContext {
   std::uint64_t get_output_dataset_id() const override { return record_.output_dataset_id(); }
   ManifestPointer get_input(const std::string& name) const override;
   ManifestPointer find_replaced_dataset() const override;
+  std::vector<ManifestPointer> list_all_datasets() const override;
+  std::set<std::uint64_t> list_changing_export_ids() const override {
+    return cluster_.exports.list_changing_export_ids();
+  }
+  const google::protobuf::RepeatedPtrField<std::string>& get_path_prefixes() const override {
+    return record_.path_prefixes();
+  }
+  std::map<std::string, std::uint64_t> get_listed_file_counts() const override {
+    return {record_.listed_file_counts().begin(), record_.listed_file_counts().end()};
+  }
+  void commit_listed_file_counts(const std::map<std::string, std::uint64_t>& file_counts) override;
   std::vector<ManifestPointer> pin_all_datasets() override;
   ManifestPointer pin_only_dataset(const pb::DatasetHeader& header) override;
   void reserve_space(const SpaceRequirement& requirement) override;

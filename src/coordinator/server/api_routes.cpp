@@ -82,14 +82,15 @@ class JobWaiter {
   explicit JobWaiter(LeaderState& state) : state_(state) {}
 
   // Returns the job's ID. If the workers take longer to check an earlier result, the client has to repeat its request.
-  std::string submit_job(const pb::JobRequest& request, const std::string& client_name) {
+  std::string submit_job(const pb::JobRequest& request, const std::string& client_name,
+                         const std::vector<std::string>& path_prefixes) {
     constexpr Seconds kCheckTimeout{6};
     try {
-      return state_.call(&Coordinator::submit_job, request, client_name).job_id();
+      return state_.call(&Coordinator::submit_job, request, client_name, path_prefixes).job_id();
     } catch (const CheckPendingError&) {
       wait_until([&](const Coordinator& coordinator) { return !coordinator.is_check_pending(request); }, kCheckTimeout);
     }
-    return state_.call(&Coordinator::submit_job, request, client_name).job_id();
+    return state_.call(&Coordinator::submit_job, request, client_name, path_prefixes).job_id();
   }
 
   HttpResponse respond_with_status(const std::string& job_id, const JobQuery& query) {
@@ -124,7 +125,9 @@ HttpResponse submit_job(LeaderState& state, JobWaiter& waiter, const HttpRequest
   add_audit_fields(job, request.audit);
   check_job_permission(request.client, job);
   state.check_imports(ImportCheckScope::kSuspectWorkers);
-  const std::string job_id = waiter.submit_job(job, request.client.name);
+  const net::Access path_access = job.has_import() ? net::Access::kRead : net::Access::kWrite;
+  const std::string job_id =
+      waiter.submit_job(job, request.client.name, request.client.limits.list_prefixes(path_access));
   request.audit.add_field("job_id", job_id);
   // The job runs even if this process does not outlive the wait.
   request.audit.log_success();

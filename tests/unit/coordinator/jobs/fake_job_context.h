@@ -90,6 +90,13 @@ class FakeJobContext final : public JobContext {
     return std::make_shared<pb::Manifest>(name == "data" ? dataset : input);
   }
   ManifestPointer find_replaced_dataset() const override { return replaced_dataset; }
+  std::vector<ManifestPointer> list_all_datasets() const override { return {get_input("data")}; }
+  std::set<std::uint64_t> list_changing_export_ids() const override { return {}; }
+  const google::protobuf::RepeatedPtrField<std::string>& get_path_prefixes() const override {
+    return pb::ListTask::default_instance().path_prefixes();
+  }
+  std::map<std::string, std::uint64_t> get_listed_file_counts() const override { return {}; }
+  void commit_listed_file_counts(const std::map<std::string, std::uint64_t>& /*file_counts*/) override {}
   std::vector<ManifestPointer> pin_all_datasets() override { return {get_input("data")}; }
   ManifestPointer pin_only_dataset(const pb::DatasetHeader& /*header*/) override { return get_input("data"); }
   std::uint64_t get_output_dataset_id() const override { return 1; }

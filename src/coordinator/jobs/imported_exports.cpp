@@ -1,0 +1,94 @@
+#include "coordinator/jobs/imported_exports.h"
+
+#include <fnmatch.h>
+
+#include <filesystem>
+
+#include "coordinator/jobs/import_listing.h"
+#include "storage/files/export_file_name.h"
+#include "util/request_lists.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+struct ListedExport {
+  std::string first_file;
+  std::uint64_t file_count = 0;
+  std::set<std::string> listed_names;
+  bool is_part_selected = false;
+};
+
+std::string describe_listed_file(const std::string& worker, const pb::ListedFile& listed) {
+  return fmt::format("worker {} path {}", worker, listed.matched_path());
+}
+
+// An absolute pattern selects among the roots, and one such as part-0000003-* among the names.
+bool selects_part_of_export(const std::filesystem::path& glob, const pb::ListedFile& listed) {
+  const std::string name = std::filesystem::path(listed.matched_path()).filename();
+  const auto is_match = [&](const std::string& candidate) {
+    return ::fnmatch(glob.filename().c_str(), candidate.c_str(), 0) == 0;
+  };
+  if (glob.is_absolute() || !storage::is_export_file_name(name)) return true;
+  return is_match(name) && !(is_match(storage::make_export_file_name(0, 0)) &&
+                             is_match(storage::make_export_file_name(9'999'999, 999'999'999'999'999)));
+}
+
+void refuse_mixed_exports(const TaskOutcomes& outcomes) {
+  // By pattern and by directory below the root.
+  std::map<std::pair<std::uint32_t, std::string>, std::pair<std::string, const pb::ListedFile*>> first_files;
+  for (const auto& [worker, outcome] : outcomes) {
+    for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
+      if (listed.export_id() == 0) continue;
+      const std::pair key(listed.glob_index(), std::filesystem::path(listed.relative_path()).parent_path().string());
+      const auto& [first_worker, first] = first_files.try_emplace(key, worker, &listed).first->second;
+      if (first->export_id() == listed.export_id()) continue;
+      throw InvalidInputError(
+          "{} and {} belong to different exports, with attempt={} and attempt={}; remove the outdated one, or give "
+          "each its own pattern",
+          describe_listed_file(first_worker, *first), describe_listed_file(worker, listed), first->export_id(),
+          listed.export_id());
+    }
+  }
+}
+
+void refuse_partial_exports(const std::vector<std::string>& globs, const TaskOutcomes& outcomes) {
+  std::map<std::uint64_t, ListedExport> exports;
+  for (const auto& [worker, outcome] : outcomes) {
+    const pb::DatasetTaskResult& result = outcome.report.dataset_result();
+    for (const auto& [export_id, file_count] : result.export_file_counts()) exports[export_id].file_count = file_count;
+    for (const pb::ListedFile& listed : result.listed_files()) {
+      if (listed.export_id() == 0) continue;
+      ListedExport& entry = exports[listed.export_id()];
+      if (entry.first_file.empty()) entry.first_file = describe_listed_file(worker, listed);
+      entry.listed_names.insert(std::filesystem::path(listed.file().path()).filename());
+      entry.is_part_selected |= selects_part_of_export(globs.at(listed.glob_index()), listed);
+    }
+  }
+  for (const auto& [export_id, entry] : exports) {
+    if (entry.is_part_selected || entry.listed_names.size() == entry.file_count) continue;
+    throw InvalidInputError(
+        "{} belongs to an export with file_count={}, but the import has found {} files of it; to import just those, "
+        "pass --expect-files or --expect-records",
+        entry.first_file, entry.file_count, entry.listed_names.size());
+  }
+}
+
+}  // namespace
+
+std::optional<FileOfExport> find_file_of_exports(const TaskOutcomes& outcomes,
+                                                 const std::set<std::uint64_t>& export_ids) {
+  for (const auto& [worker, outcome] : outcomes) {
+    for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
+      if (export_ids.contains(listed.export_id()))
+        return FileOfExport{listed.export_id(), describe_listed_file(worker, listed)};
+    }
+  }
+  return std::nullopt;
+}
+
+void validate_imported_exports(const pb::ImportRequest& request, const TaskOutcomes& outcomes) {
+  refuse_mixed_exports(outcomes);
+  if (request.workers().empty() && !has_expected_count(request)) refuse_partial_exports(list_globs(request), outcomes);
+}
+
+}  // namespace pipesort::coordinator
