@@ -12,11 +12,11 @@ constexpr double kRenewalsPerTtl = 4;
 }  // namespace
 
 Lease::Lease(ApiClient& api, const std::string& name, const std::stop_token& stop)
-    : api_(api), stop_(stop), lease_(api.acquire_lease(name, stop)) {}
+    : api_(api), stop_(stop), lease_(std::make_shared<pb::ReadLease>(api.acquire_lease(name, stop))) {}
 
 Lease::~Lease() {
   try {
-    api_.release_lease(lease_.lease_id(), add_unreported_reads({}), stop_);
+    api_.release_lease(lease_->lease_id(), add_unreported_reads({}), stop_);
   } catch (const Error& error) {
     spdlog::warn("lease_not_released error={}", quote_log_value(error.what()));
   }
@@ -25,7 +25,7 @@ Lease::~Lease() {
 std::optional<pb::ReadLease> Lease::renew(const std::stop_token& stop, pb::LeaseUpdate update) const {
   try {
     update = add_unreported_reads(std::move(update));
-    pb::ReadLease answer = api_.renew_lease(lease_.lease_id(), update, stop);
+    pb::ReadLease answer = api_.renew_lease(lease_->lease_id(), update, stop);
     const MutexLock lock(mutex_);
     for (const pb::ReadTotal& total : update.reads()) {
       reads_by_user_[total.local_user()].reported_byte_count = total.byte_count();
@@ -55,13 +55,13 @@ pb::LeaseUpdate Lease::add_unreported_reads(pb::LeaseUpdate update) const {
     if (reads.reported_byte_count == reads.byte_count) continue;
     pb::ReadTotal& total = *update.add_reads();
     total.set_local_user(user);
-    total.set_record_count(divide_rounding_up(reads.byte_count, lease_.manifest().header().record_size()));
+    total.set_record_count(divide_rounding_up(reads.byte_count, lease_->manifest().header().record_size()));
     total.set_byte_count(reads.byte_count);
   }
   return update;
 }
 
-Seconds Lease::get_renewal_interval() const { return Seconds(lease_.ttl_seconds() / kRenewalsPerTtl); }
+Seconds Lease::get_renewal_interval() const { return Seconds(lease_->ttl_seconds() / kRenewalsPerTtl); }
 
 void verify_checksum(const std::string& subject, const record::Tally& actual, const pb::Tally& expected_message) {
   const record::Tally expected = record::Tally::from_message(expected_message);

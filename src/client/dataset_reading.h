@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -39,7 +40,9 @@ class Lease {
   bool has_new_user() const;
 
   Seconds get_renewal_interval() const;
-  const pb::ReadLease& get_message() const { return lease_; }
+  const pb::ReadLease& get_message() const { return *lease_; }
+  // The result does not keep the lease.
+  std::shared_ptr<const pb::Manifest> share_manifest() const { return {lease_, &lease_->manifest()}; }
 
  private:
   struct UserReads {
@@ -51,7 +54,7 @@ class Lease {
 
   ApiClient& api_;
   const std::stop_token stop_;
-  const pb::ReadLease lease_;
+  const std::shared_ptr<const pb::ReadLease> lease_;
   mutable Mutex mutex_;
   mutable std::map<std::string, UserReads> reads_by_user_ GUARDED_BY(mutex_);
   mutable bool has_new_user_ GUARDED_BY(mutex_) = false;

@@ -8,13 +8,13 @@
 #include "client/api_client.h"
 #include "client/dataset_reading.h"
 #include "client/download_output.h"
+#include "client/pinned_dataset.h"
 #include "client/read_schedule.h"
 #include "client/record_selection.h"
 #include "client/reorder_buffer.h"
 #include "client/transfer.h"
 #include "io/file.h"
 #include "storage/files/manifest_layout.h"
-#include "storage/parity/sources.h"
 #include "storage/partition/partition_reader.h"
 #include "storage/piece_read.h"
 #include "util/concurrency/mutex.h"
@@ -52,11 +52,11 @@ void refuse_imported_output(ApiClient& api, const std::string& path, const std::
 
 class Downloader {
  public:
-  Downloader(Transfer& transfer, const pb::ReadLease& lease, const DownloadOutput& output)
-      : transfer_(transfer), lease_(lease), manifest_(lease.manifest()), output_(output) {}
+  Downloader(Transfer& transfer, PinnedDataset& dataset, const DownloadOutput& output)
+      : transfer_(transfer), dataset_(dataset), manifest_(dataset.get_manifest()), output_(output) {}
 
   void download(const DownloadOptions& options, const std::stop_token& stop) {
-    select_ranges(options, stop);
+    read_with_retries([&](const Sources& sources) { select_ranges(sources, options, stop); }, /*position=*/0, stop);
     transfer_.set_total_bytes(output_offsets_.back());
     if (!ranges_.empty()) output_.is_seekable() ? download_to_file(stop) : download_to_stream(stop);
     const pb::DatasetHeader& header = manifest_.header();
@@ -67,6 +67,7 @@ class Downloader {
   }
 
  private:
+  using Sources = PinnedDataset::Sources;
   using WriteFunction =
       std::function<void(std::size_t section_index, std::uint64_t offset, Bytes bytes, const std::stop_token& stop)>;
 
@@ -78,19 +79,33 @@ class Downloader {
     RecordRange records;
     std::uint64_t output_offset = 0;
     // Set unless the partition is striped. `records` then counts from the start of this file.
-    const pb::DataFile* file = nullptr;
+    std::optional<int> file_index = std::nullopt;
   };
 
-  void select_ranges(const DownloadOptions& options, const std::stop_token& stop) {
-    const auto fetch_records = [this](const pb::Partition& partition, std::uint64_t first_record,
-                                      std::uint64_t record_count, const std::stop_token& fetch_stop) {
-      const auto reader = create_reader(partition, first_record, record_count, kLookupReaderBytes, fetch_stop);
+  // Calls `read`, and after each failure again with the current sources: a connection may have broken, a worker may
+  // have returned, or a repair may have moved a file. `read` advances `position`. The second failure at one position is
+  // final.
+  void read_with_retries(const std::function<void(const Sources&)>& read, const std::uint64_t& position,
+                         const std::stop_token& stop) const {
+    for (std::optional<std::uint64_t> failed_position;; dataset_.refresh(stop)) {
+      try {
+        return read(*dataset_.get_sources());
+      } catch (const UnavailableError&) {
+        if (std::exchange(failed_position, position) == position) throw;
+      }
+    }
+  }
+
+  void select_ranges(const Sources& sources, const DownloadOptions& options, const std::stop_token& stop) {
+    const auto fetch_records = [&](const pb::Partition& partition, std::uint64_t first_record,
+                                   std::uint64_t record_count, const std::stop_token& fetch_stop) {
+      const auto reader = create_reader(sources, partition, first_record, record_count, kLookupReaderBytes, fetch_stop);
       std::string records;
       while (const Buffer buffer = reader->read_next(fetch_stop))
         records.append(reinterpret_cast<const char*>(buffer.data()), buffer.size());
       return records;
     };
-    for (auto& [range, content] : select_records(manifest_, options, fetch_records, stop)) {
+    for (auto& [range, content] : select_records(*sources.manifest, options, fetch_records, stop)) {
       ranges_.push_back(range);
       range_contents_.push_back(std::move(content));
       output_offsets_.push_back(output_offsets_.back() + range.record_count * manifest_.header().record_size());
@@ -164,13 +179,23 @@ class Downloader {
       };
       const std::string& content = range_contents_[section.range_index];
       if (!content.empty()) return copy_records(std::as_bytes(std::span(content)));
-      // A reader copies the replicas of all files of its partition, which for each file would take quadratic time.
-      const auto open_reader = [&](const pb::Partition& partition) {
-        return create_reader(partition, range.first_record, range.record_count, reader_bytes, stream_stop);
+      std::uint64_t copied_count = 0;
+      const auto copy_rest = [&](const Sources& sources) {
+        const auto open_reader = [&](const pb::Partition& content) {
+          return create_reader(sources, content, range.first_record + copied_count, range.record_count - copied_count,
+                               reader_bytes, stream_stop);
+        };
+        const pb::Partition& partition = sources.manifest->partitions(range.partition_index);
+        // A reader copies the replicas of all files of its partition, which for each file would take quadratic time.
+        const auto reader = section.file_index
+                                ? open_reader(storage::make_single_file_partition(partition.files(*section.file_index)))
+                                : open_reader(partition);
+        while (const Buffer records = reader->read_next(stream_stop)) {
+          copy_records(records.get_bytes());
+          copied_count += records.size() / manifest_.header().record_size();
+        }
       };
-      const auto reader = section.file != nullptr ? open_reader(storage::make_single_file_partition(*section.file))
-                                                  : open_reader(manifest_.partitions(range.partition_index));
-      while (const Buffer records = reader->read_next(stream_stop)) copy_records(records.get_bytes());
+      read_with_retries(copy_rest, copied_count, stream_stop);
     };
     const bool needs_reads = std::ranges::any_of(range_contents_, &std::string::empty);
     run_in_parallel(sections.size(), needs_reads ? stream_count : 1, copy_section, stop);
@@ -194,10 +219,10 @@ class Downloader {
       }
       std::size_t rank = 0;
       std::uint64_t file_end = 0;
-      for (const pb::DataFile& file : partition.files()) {
+      for (int file_index = 0; file_index < partition.files_size(); ++file_index) {
         const std::uint64_t file_start = file_end;
         const std::uint64_t begin = std::max(file_start, range.first_record);
-        file_end += file.record_count();
+        file_end += partition.files(file_index).record_count();
         const std::uint64_t end = std::min(file_end, range.first_record + range.record_count);
         if (begin >= end) continue;
         const std::uint64_t skipped_bytes = (begin - range.first_record) * manifest_.header().record_size();
@@ -205,31 +230,30 @@ class Downloader {
                             rank++,
                             {range.partition_index, begin - file_start, end - begin},
                             output_offsets_[index] + skipped_bytes,
-                            &file});
+                            file_index});
       }
     }
     return sections;
   }
 
-  std::unique_ptr<storage::PartitionReader> create_reader(const pb::Partition& partition, std::uint64_t first_record,
-                                                          std::uint64_t record_count, std::size_t memory_bytes,
-                                                          const std::stop_token& stop) const {
+  std::unique_ptr<storage::PartitionReader> create_reader(const Sources& sources, const pb::Partition& partition,
+                                                          std::uint64_t first_record, std::uint64_t record_count,
+                                                          std::size_t memory_bytes, const std::stop_token& stop) const {
     const storage::PartitionReader::Options options{manifest_.header().dataset_id(),
                                                     manifest_.header().record_size(),
                                                     first_record,
                                                     record_count,
                                                     memory_bytes,
-                                                    parity_};
-    return std::make_unique<storage::PartitionReader>(transfer_.get_context(), options, partition,
-                                                      lease_.worker_addresses(), stop);
+                                                    sources.parity};
+    return std::make_unique<storage::PartitionReader>(transfer_.get_context(), options, partition, sources.addresses,
+                                                      stop);
   }
 
   Transfer& transfer_;
-  const pb::ReadLease& lease_;
+  PinnedDataset& dataset_;
+  // Its placement may be outdated.
   const pb::Manifest& manifest_;
   const DownloadOutput& output_;
-  const std::shared_ptr<storage::ParitySources> parity_ =
-      storage::create_parity_sources(transfer_.get_context(), manifest_, lease_.worker_addresses());
   std::vector<RecordRange> ranges_;
   // For each range: its records if the search has read them, and otherwise nothing.
   std::vector<std::string> range_contents_;
@@ -242,24 +266,27 @@ class Downloader {
 record::Tally download_dataset(ApiClient& api, net::Transport& transport, const DownloadOptions& options,
                                const std::stop_token& stop) {
   refuse_imported_output(api, options.output_path, stop);
-  const Lease lease(api, options.name, stop);
-  const pb::ReadLease& message = lease.get_message();
+  Transfer transfer(transport);
+  PinnedDataset dataset(api, transfer.get_context(), options.name, /*dataset_id=*/std::nullopt, stop);
   DownloadOutput output(options.output_path);
   // A lookup that finds nothing is reported too.
-  lease.record_read(/*local_user=*/"", /*byte_count=*/0);
+  dataset.record_read(/*local_user=*/"", /*byte_count=*/0);
   std::uint64_t recorded_bytes = 0;
   const auto on_progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
-    lease.record_read(/*local_user=*/"", done_bytes - std::exchange(recorded_bytes, done_bytes));
+    dataset.record_read(/*local_user=*/"", done_bytes - std::exchange(recorded_bytes, done_bytes));
     if (options.on_progress) options.on_progress(done_bytes, total_bytes);
   };
-  Transfer transfer(transport, message.manifest().header().record_size(), on_progress);
+  transfer.start(dataset.get_manifest().header().record_size(), on_progress);
   try {
     run_with_keep_alive(
-        [&](const std::stop_token& work_stop) { Downloader(transfer, message, output).download(options, work_stop); },
-        lease.get_renewal_interval(), [&](const std::stop_token& call_stop) { lease.renew(call_stop); }, stop);
+        [&](const std::stop_token& work_stop) { Downloader(transfer, dataset, output).download(options, work_stop); },
+        dataset.get_sources()->lease->get_renewal_interval(),
+        [&](const std::stop_token& call_stop) { dataset.get_sources()->lease->renew(call_stop); }, stop);
   } catch (const storage::RemoteReplicaError& error) {
     throw Error(ErrorCode::kFailed, "{}", error.what());
   }
+  // The file may have been imported during the download.
+  refuse_imported_output(api, options.output_path, stop);
   output.commit();
   return transfer.get_tally();
 }

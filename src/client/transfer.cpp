@@ -12,6 +12,11 @@ Transfer::Transfer(net::Transport& transport, std::size_t record_size, ProgressC
       context_{
           .arena = std::make_shared<MemoryArena>(kTransferMemoryBytes), .transport = &transport, .peers = &peers_} {}
 
+void Transfer::start(std::size_t record_size, ProgressCallback on_progress) {
+  record_size_ = record_size;
+  on_progress_ = std::move(on_progress);
+}
+
 void Transfer::set_total_bytes(std::uint64_t total_bytes) {
   const MutexLock lock(mutex_);
   total_bytes_ = total_bytes;

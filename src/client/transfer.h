@@ -20,6 +20,9 @@ class Transfer {
   using ProgressCallback = std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)>;
 
   Transfer(net::Transport& transport, std::size_t record_size, ProgressCallback on_progress);
+  // For a caller that needs the context to learn the record size. It must call start() before it shares the object.
+  explicit Transfer(net::Transport& transport) : Transfer(transport, /*record_size=*/0, /*on_progress=*/nullptr) {}
+  void start(std::size_t record_size, ProgressCallback on_progress);
 
   const storage::StorageContext& get_context() const { return context_; }
 
@@ -31,8 +34,8 @@ class Transfer {
   record::Tally get_tally() const;
 
  private:
-  const std::size_t record_size_;
-  const ProgressCallback on_progress_;
+  std::size_t record_size_;
+  ProgressCallback on_progress_;
   storage::PeerClient peers_;
   const storage::StorageContext context_;
   mutable Mutex mutex_;

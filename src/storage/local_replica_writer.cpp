@@ -1,10 +1,12 @@
-#include <atomic>
+#include <condition_variable>
+#include <map>
 
 #include "storage/files/block_checksums.h"
 #include "storage/files/file_store.h"
 #include "storage/replica_writer.h"
 #include "storage/work_class_message.h"
 #include "util/concurrency/mutex.h"
+#include "util/concurrency/wait.h"
 #include "util/numeric.h"
 #include "util/random_id.h"
 
@@ -24,13 +26,14 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
       // Only the last block of a file lies outside the arena.
       if (write_.is_redundant() && bytes->size() > kIoAlignment)
         request.stall_policy = io::StallPolicy::kFailAndRelease;
+      begin_write();
     } catch (const Error&) {
       callback(std::current_exception());
       return;
     }
     disk_.submit(std::move(request),
-                 [self = shared_from_this(), callback = std::move(callback)](const io::DiskResult& result) {
-                   if (!result.error) self->written_bytes_ += result.transferred_bytes;
+                 [self = shared_from_this(), offset, callback = std::move(callback)](const io::DiskResult& result) {
+                   self->end_write(offset, result.error ? 0 : result.transferred_bytes);
                    callback(result.error);
                  });
   }
@@ -56,6 +59,32 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
   }
 
  private:
+  // A repeated write that ran after the truncation would append its padding to the complete file.
+  void begin_write() {
+    const MutexLock lock(progress_mutex_);
+    if (is_finishing_) throw IoError("file_id={} has been finished", format_id(write_.file_id()));
+    ++pending_write_count_;
+  }
+
+  void end_write(std::uint64_t offset, std::size_t size) {
+    const MutexLock lock(progress_mutex_);
+    later_range_ends_[offset] = std::max(later_range_ends_[offset], offset + size);
+    while (!later_range_ends_.empty() && later_range_ends_.begin()->first <= written_bytes_) {
+      written_bytes_ = std::max(written_bytes_, later_range_ends_.extract(later_range_ends_.begin()).mapped());
+    }
+    --pending_write_count_;
+    write_ended_.notify_all();
+  }
+
+  // Throws IoError unless the writes have covered exactly `size` bytes and their padding.
+  void wait_for_writes(std::uint64_t size, const std::stop_token& stop) {
+    MutexLock lock(progress_mutex_);
+    is_finishing_ = true;
+    wait_until(write_ended_, lock, stop, [&]() REQUIRES(progress_mutex_) { return pending_write_count_ == 0; });
+    if (written_bytes_ == round_up(size, kIoAlignment) && later_range_ends_.empty()) return;
+    throw IoError("file_id={} of size={} has only written_bytes={}", format_id(write_.file_id()), size, written_bytes_);
+  }
+
   std::shared_ptr<io::File> open_file() {
     if (directory_.is_deleted(write_.dataset_id())) {
       throw RefusedError("dataset_id={} has been deleted", format_id(write_.dataset_id()));
@@ -99,10 +128,7 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
     const std::stop_token stop = stop_source_.get_token();
     const ScopedWorkClass scope(convert_work_class(write_.work_class()));
     const std::uint64_t size = parse_checksums(checksums->get_bytes(), write_.file_id()).size();
-    if (written_bytes_ != round_up(size, kIoAlignment)) {
-      throw IoError("file_id={} of size={} has only written_bytes={}", format_id(write_.file_id()), size,
-                    written_bytes_.load());
-    }
+    wait_for_writes(size, stop);
     const std::shared_ptr<io::File> data_file = open_file();
     run_call([data_file, size] { data_file->truncate(size); });
     const std::shared_ptr<io::File> checksum_file = create_file();
@@ -117,7 +143,14 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
   io::Disk& disk_;
   const pb::ReplicaWrite write_;
   std::stop_source stop_source_;
-  std::atomic<std::uint64_t> written_bytes_ = 0;
+  Mutex progress_mutex_;
+  std::condition_variable_any write_ended_;
+  std::size_t pending_write_count_ GUARDED_BY(progress_mutex_) = 0;
+  bool is_finishing_ GUARDED_BY(progress_mutex_) = false;
+  // The size of the prefix that has been written, and the ends of the written ranges beyond it, by their offsets.
+  std::uint64_t written_bytes_ GUARDED_BY(progress_mutex_) = 0;
+  std::map<std::uint64_t, std::uint64_t> later_range_ends_ GUARDED_BY(progress_mutex_);
+  // Held while the file is created.
   Mutex mutex_;
   // Anonymous until the commit, so that neither a crash nor a cancellation leaves anything behind.
   std::shared_ptr<io::File> file_ GUARDED_BY(mutex_);

@@ -32,6 +32,11 @@ constexpr std::chrono::hours kIdleWriteTimeout{6};
 constexpr std::size_t kArenaBytesPerCachedByte = 128;
 constexpr std::size_t kThreadCountPerDisk = 2;
 
+// Returns `call` if it is that of an upload or a download, and otherwise null.
+Call select_client_call(const Call& call, const pb::WorkClass& work_class) {
+  return work_class.job_key() == 0 ? call : nullptr;
+}
+
 }  // namespace
 
 // The handle_ methods run on the event loop thread. System calls and checksums run on the threads of the disk
@@ -53,6 +58,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   // The caller's requests are overdue. A paused peer may be holding the reserve while the arena has room again.
   void handle_probe(const Call& call) {
     const auto serve_requests = [this](const std::shared_ptr<TransferMemory>& memory) {
+      memory->fail_silent_clients();
       memory->serve_requests();
       if (memory->has_waiting_request()) has_memory_shortage_ = true;
     };
@@ -82,13 +88,14 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
         call->reply(reply);
       });
     };
-    memory_->request(size, [self = shared_from_this(), call, request, write](Buffer buffer) {
+    const auto on_buffer = [self = shared_from_this(), call, request, write](Buffer buffer) {
       call->receive_payload(std::move(buffer), [self, call, request, write](Buffer payload) {
         self->post(
             request.write().disk_index(), call,
             [write, bytes = std::make_shared<Buffer>(std::move(payload))](const std::stop_token&) { write(bytes); });
       });
-    });
+    };
+    memory_->request(size, on_buffer, select_client_call(call, request.write().work_class()));
   }
 
   void handle_finish(const Call& call) {
@@ -99,6 +106,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       throw InvalidInputError("checksum file size={} exceeds the limit of {}", call->get_payload_size(),
                               kMaxPayloadSize);
     }
+    // The caller has lost the first reply.
+    if (is_committed(request.write().write_id())) return call->reply(pb::EmptyReply());
     const std::shared_ptr<ReplicaWriter> writer = find_or_create_writer(call->get_client(), request.write());
     call->receive_payload(
         allocate_heap_buffer(call->get_payload_size()),
@@ -106,9 +115,11 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
           if (finished.has_part_offset()) checksums = self->add_part(finished, checksums.get_bytes());
           if (!checksums) return call->reply(pb::EmptyReply());
           self->remove_writes([&](const pb::ReplicaWrite& write) { return write.write_id() == finished.write_id(); });
-          writer->finish(std::make_shared<Buffer>(std::move(checksums)), [call](const std::exception_ptr& error) {
-            error ? call->fail(error) : call->reply(pb::EmptyReply());
-          });
+          writer->finish(std::make_shared<Buffer>(std::move(checksums)),
+                         [self, call, write_id = finished.write_id()](const std::exception_ptr& error) {
+                           if (!error) self->record_commit(write_id);
+                           error ? call->fail(error) : call->reply(pb::EmptyReply());
+                         });
         });
   }
 
@@ -199,7 +210,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     };
     try {
       (gate != nullptr ? memory_ : lookup_memories_[request.replica().disk_index()])
-          ->request(get_read_capacity(request.record_count() * request.record_size()), on_buffer);
+          ->request(get_read_capacity(request.record_count() * request.record_size()), on_buffer,
+                    select_client_call(call, request.work_class()));
     } catch (const Error&) {
       call->fail(std::current_exception());
     }
@@ -251,6 +263,17 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       checksums.set_size(offset + part.size());
     }
     return checksums.size() == write.expected_size() ? serialize_checksums(checksums) : Buffer();
+  }
+
+  void record_commit(std::uint64_t write_id) {
+    const MutexLock lock(mutex_);
+    committed_write_ids_.push_back(write_id);
+    if (committed_write_ids_.size() > kMaxUnfinishedFileCount) committed_write_ids_.pop_front();
+  }
+
+  bool is_committed(std::uint64_t write_id) {
+    const MutexLock lock(mutex_);
+    return std::ranges::count(committed_write_ids_, write_id) > 0;
   }
 
   // Only the event loop adds files, so the result holds until the calling handler returns.
@@ -311,6 +334,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   Mutex mutex_;
   // By write ID.
   std::map<std::uint64_t, UnfinishedFile> unfinished_files_ GUARDED_BY(mutex_);
+  // The latest ones.
+  std::deque<std::uint64_t> committed_write_ids_ GUARDED_BY(mutex_);
 };
 
 PeerService::PeerService(net::Transport& transport, FileStore& store, const std::shared_ptr<MemoryArena>& arena)

@@ -20,11 +20,21 @@ struct RequestGroup {
   std::exception_ptr error;
 };
 
+bool is_unavailable_error(const std::exception_ptr& exception) {
+  try {
+    if (exception) std::rethrow_exception(exception);
+  } catch (const Error& error) {
+    return error.get_code() == ErrorCode::kUnavailable;
+  }
+  return false;
+}
+
 class RemoteReplicaWriter final : public ReplicaWriter {
  public:
   RemoteReplicaWriter(const StorageContext& context, std::string address, pb::ReplicaWrite write)
       : peers_(*context.peers),
         failure_timeout_(context.failure_timeout),
+        repeats_calls_(context.store == nullptr),
         address_(std::move(address)),
         write_(std::move(write)) {}
 
@@ -81,13 +91,22 @@ class RemoteReplicaWriter final : public ReplicaWriter {
                   std::shared_ptr<const Buffer> payload, const std::stop_token& stop,
                   net::RpcClient::Callback callback) {
     has_started_ = true;
-    peers_.start_call(
-        {.address = address_, .method_id = method_id, .body = body.SerializeAsString(), .payload = std::move(payload)},
-        failure_timeout_, stop, std::move(callback));
+    const auto send = [&peers = peers_, address = address_, method_id, bytes = body.SerializeAsString(),
+                       payload = std::move(payload), timeout = failure_timeout_,
+                       stop](net::RpcClient::Callback on_end) {
+      peers.start_call({.address = address, .method_id = method_id, .body = bytes, .payload = payload}, timeout, stop,
+                       std::move(on_end));
+    };
+    if (!repeats_calls_) return send(std::move(callback));
+    send([send, callback = std::move(callback)](const std::exception_ptr& error, net::RpcResponse response) {
+      is_unavailable_error(error) ? send(callback) : callback(error, std::move(response));
+    });
   }
 
   PeerClient& peers_;
   const Seconds failure_timeout_;
+  // A client repeats each call once, because all workers may have disconnected it during a pause.
+  const bool repeats_calls_;
   const std::string address_;
   const pb::ReplicaWrite write_;
   std::stop_source stop_source_;

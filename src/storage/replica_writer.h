@@ -17,7 +17,8 @@ class ReplicaWriter {
 
   virtual ~ReplicaWriter() = default;
 
-  // `offset` and the size of `bytes` are multiples of kIoAlignment. Each range is written once.
+  // `offset` and the size of `bytes` are multiples of kIoAlignment. Ranges do not overlap, but a write may be repeated
+  // with the same bytes.
   virtual void write(std::uint64_t offset, std::shared_ptr<const Buffer> bytes, Callback callback) = 0;
 
   // Truncates the file to the size in `checksums`, a serialized pb::ChecksumFile in a buffer that is padded with zeros,

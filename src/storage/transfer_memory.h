@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "net/rpc/rpc_server.h"
 #include "util/concurrency/memory_arena.h"
 #include "util/concurrency/mutex.h"
 
@@ -26,8 +27,12 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
   TransferMemory(std::shared_ptr<MemoryArena> arena, std::size_t reserve_bytes, std::size_t instance_count);
 
   // Throws InvalidInputError if `size` exceeds the reserve, and UnavailableError if too many requests
-  // wait.
-  void request(std::size_t size, Callback callback);
+  // wait. `client_call` is set for the request of a client, which repeats a call that fails.
+  void request(std::size_t size, Callback callback, std::shared_ptr<net::RpcCall> client_call = nullptr);
+
+  // If the requests have stopped advancing, fails those of the clients that are paused or cut off. Each of these would
+  // otherwise get the memory in its turn, and keep it until it is disconnected.
+  void fail_silent_clients();
 
   // Serves what memory allows. Requests and releases of its own buffers call this, but other changes of the arena do
   // not.
@@ -42,6 +47,7 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
   struct Request {
     std::size_t size = 0;
     Callback callback;
+    std::shared_ptr<net::RpcCall> client_call;
   };
 
   const std::shared_ptr<MemoryArena> arena_;
@@ -52,6 +58,7 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
   Mutex mutex_;
   std::deque<Request> requests_ GUARDED_BY(mutex_);
   std::size_t borrowed_bytes_ GUARDED_BY(mutex_) = 0;
+  Stopwatch since_allocation_ GUARDED_BY(mutex_);
   // One call of serve_requests() does the work of all, which keeps the order and bounds the recursion.
   bool is_serving_ GUARDED_BY(mutex_) = false;
 };

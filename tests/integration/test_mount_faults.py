@@ -1,10 +1,13 @@
 """A mount outlasts the changes and the faults of its cluster."""
 
+import errno
 import os
 import shutil
 import signal
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -111,3 +114,19 @@ def test_waiting_reader_can_be_killed_and_is_not_failed_by_other_signals(start_c
             assert start_waiting_reader(signal_number).wait(KILL_TIMEOUT_SECONDS) == -signal_number
         cluster.start()
         assert surviving_reader.wait() == 0
+
+
+def test_consumers_share_one_timeout_while_no_coordinator_answers(start_cluster, tmp_path):
+    consumer_count, retry_timeout_seconds = 20, 3
+    cluster = start_cluster(nodes=1, disks=1)
+    config_path = Path(cluster.client_config)
+    config_path.write_text(f'retry_timeout = "{retry_timeout_seconds}s"\n' + config_path.read_text())
+    with mount_cluster(cluster, tmp_path) as mount, ThreadPoolExecutor(consumer_count) as threads:
+        cluster.kill("coordinator", 0)
+        start_time = time.monotonic()
+        lookups = [threads.submit(os.stat, mount / f"data-{index}") for index in range(consumer_count)]
+        assert {lookup.exception().errno for lookup in lookups} == {errno.EIO}
+        assert time.monotonic() - start_time < consumer_count * retry_timeout_seconds / 2
+        cluster.start()
+        cluster.put_bytes("data", RECORDS[:1000])
+        wait_until(lambda: os.path.exists(mount / "data"), "the mount has found the leader")

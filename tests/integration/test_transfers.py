@@ -3,10 +3,11 @@
 import resource
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
-from harness.program import EXIT_FAILED, EXIT_REFUSED, EXIT_UNAVAILABLE, Invocation
+from harness.program import EXIT_REFUSED, EXIT_UNAVAILABLE, Invocation
 from harness.records import assert_same_records, compute_checksum, make_records
 from harness.waiting import wait_until
 
@@ -70,7 +71,8 @@ def test_paused_get_is_disconnected_when_a_sort_needs_its_memory(start_cluster):
         cluster.run("sort", "input", "output")
     finally:
         client.process.send_signal(signal.SIGCONT)
-    client.wait(expected_exit_code=EXIT_UNAVAILABLE)
+    assert "stalled_caller_disconnected" in Path(cluster.get_process("worker", 0)["log"]).read_text()
+    assert client.wait().stdout == cluster.get_bytes("input")[1:]
 
 
 def test_paused_get_continues_if_no_memory_was_needed(start_cluster):
@@ -94,11 +96,8 @@ def test_paused_put_does_not_block_a_sort(start_cluster, tmp_path):
         cluster.run("sort", "input", "output")
     finally:
         client.process.send_signal(signal.SIGCONT)
-    # The worker disconnects the client only if it has stopped within a request.
-    if client.wait(expected_exit_code=None).exit_code == 0:
-        assert_same_records(cluster.get_bytes("upload"), RECORDS)
-    else:
-        assert client.exit_code == EXIT_FAILED and "upload" not in cluster.list_datasets()
+    client.wait()
+    assert_same_records(cluster.get_bytes("upload"), RECORDS)
 
 
 def test_get_without_a_replica_keeps_the_previous_output(start_cluster, tmp_path):

@@ -28,6 +28,8 @@ constexpr std::string_view kManifestName = ".manifest.json";
 constexpr double kMaxDatasetListAgeSeconds = 1;
 // Spares a consumer that opens one file after another a lease for each.
 constexpr double kLeaseLingerSeconds = 2;
+// The kernel sends the lookups of one directory one at a time, so those that follow a timeout have waited for it too.
+constexpr double kSharedTimeoutSeconds = 1;
 
 Inode make_inode(std::uint32_t generation_index, std::uint32_t slot) { return Inode{generation_index} << 32 | slot; }
 std::uint32_t get_generation_index(Inode inode) { return inode >> 32; }
@@ -71,6 +73,21 @@ DatasetTree::DatasetTree(ApiClient& api, net::Transport& transport, std::set<std
   for (const std::string& worker : local_workers_) {
     if (std::ranges::count(nodes.nodes(), worker, &pb::NodeStatus::name) > 0) continue;
     throw NotFoundError("worker {:?} does not exist", worker);
+  }
+}
+
+template <typename Request>
+auto DatasetTree::call_leader(const Request& request) {
+  MutexLock lock(mutex_);
+  if (!timeout_message_.empty() && since_timeout_.get_seconds() < kSharedTimeoutSeconds) {
+    throw UnavailableError("{}", timeout_message_);
+  }
+  try {
+    return run_unlocked(lock, request);
+  } catch (const UnavailableError& error) {
+    timeout_message_ = error.what();
+    since_timeout_.restart();
+    throw;
   }
 }
 
@@ -131,7 +148,8 @@ std::vector<TreeEntry> DatasetTree::list_directory(Inode directory) {
 std::vector<TreeEntry> DatasetTree::list_datasets(std::uint32_t slot) {
   MutexLock lock(mutex_);
   const std::uint32_t last_known_index = last_generation_index_;
-  const pb::DatasetList list = run_unlocked(lock, [this] { return api_.list_datasets(stop_); });
+  const pb::DatasetList list =
+      run_unlocked(lock, [this] { return call_leader([this] { return api_.list_datasets(stop_); }); });
   std::map<std::uint64_t, std::uint32_t> unlisted_indexes;
   for (const auto& [index, generation] : generations_) unlisted_indexes[generation->status.dataset_id()] = index;
   std::vector<TreeEntry> entries;
@@ -169,7 +187,7 @@ std::vector<TreeEntry> DatasetTree::list_partitions(Inode directory) {
 std::set<std::string> DatasetTree::find_local_workers() {
   if (!local_workers_.empty()) return local_workers_;
   const std::string host_name = net::get_host_name();
-  const pb::NodeList nodes = api_.list_nodes(stop_);
+  const pb::NodeList nodes = call_leader([this] { return api_.list_nodes(stop_); });
   std::set<std::string> workers;
   for (const pb::NodeStatus& node : nodes.nodes()) {
     if (node.host() == host_name) workers.insert(node.name());
@@ -187,7 +205,8 @@ std::shared_ptr<PinnedDataset> DatasetTree::pin_generation(Inode inode) {
   if (!generation->pin) {
     const pb::DatasetStatus& status = generation->status;
     generation->pin = run_unlocked(lock, [&] {
-      return std::make_shared<PinnedDataset>(api_, context_, status.name(), status.dataset_id(), stop_);
+      return call_leader(
+          [&] { return std::make_shared<PinnedDataset>(api_, context_, status.name(), status.dataset_id(), stop_); });
     });
     // A listing may have dropped it meanwhile.
     generations_[get_generation_index(inode)] = generation;

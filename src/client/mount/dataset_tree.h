@@ -88,6 +88,9 @@ class DatasetTree {
     Stopwatch age;
   };
 
+  // Returns the result of `request`, which calls the leader, or repeats the error of one that has just timed out.
+  template <typename Request>
+  auto call_leader(const Request& request);
   std::optional<TreeEntry> find_in_listings(Inode directory, const std::string& name, pid_t thread_id);
   std::vector<TreeEntry> list_directory(Inode directory);
   std::vector<TreeEntry> list_datasets(std::uint32_t slot);
@@ -110,6 +113,9 @@ class DatasetTree {
   std::uint32_t last_generation_index_ GUARDED_BY(mutex_) = 0;
   std::map<std::uint64_t, Handle> handles_ GUARDED_BY(mutex_);
   std::uint64_t last_handle_ GUARDED_BY(mutex_) = 0;
+  // Of the latest request that no leader has answered within retry_timeout.
+  std::string timeout_message_ GUARDED_BY(mutex_);
+  Stopwatch since_timeout_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::client

@@ -7,7 +7,7 @@
 #include <set>
 #include <stop_token>
 
-#include "client/mount/pinned_dataset.h"
+#include "client/pinned_dataset.h"
 
 namespace pipesort::client {
 

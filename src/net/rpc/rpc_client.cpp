@@ -6,6 +6,7 @@
 #include "net/rpc/rpc_dispatcher.h"
 #include "net/transport/transport_core.h"
 #include "proto/net.pb.h"
+#include "util/random_id.h"
 
 namespace pipesort::net {
 namespace {
@@ -20,7 +21,9 @@ Lane choose_lane(const RpcRequest& request) {
 }
 
 OutgoingFrame make_request_frame(std::uint64_t call_id, RpcRequest& request) {
+  static const std::uint64_t kCallerId = generate_random_id();
   pb::RpcRequestHeader header;
+  header.set_caller_id(kCallerId);
   header.set_call_id(call_id);
   header.set_method_id(request.method_id);
   header.set_body(std::move(request.body));

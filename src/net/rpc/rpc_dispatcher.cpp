@@ -18,6 +18,9 @@ constexpr std::size_t kMaxWaitingCallCount = 1024;
 struct Caller {
   ClientIdentity client;
   std::string address;
+  std::stop_source disconnection = {};
+  // Set before the first call.
+  std::shared_ptr<RequestTime> last_request_time = nullptr;
 };
 
 pb::Error convert_exception(const std::exception_ptr& exception) {
@@ -40,6 +43,8 @@ class ServerSession final : public ConnectionHandler, public std::enable_shared_
         dispatcher_(dispatcher),
         connection_(connection),
         caller_(std::make_shared<Caller>(Caller{connection.get_client(), connection.get_peer_name()})) {}
+
+  ~ServerSession() override { caller_->disconnection.request_stop(); }
 
   void on_header(std::string header, std::size_t payload_size) override;
 
@@ -65,7 +70,7 @@ class ServerSession final : public ConnectionHandler, public std::enable_shared_
   RpcDispatcher& dispatcher_;
   // Owns this session.
   Connection& connection_;
-  const std::shared_ptr<const Caller> caller_;
+  const std::shared_ptr<Caller> caller_;
   PayloadCallback on_received_;
 };
 
@@ -86,6 +91,8 @@ class IncomingCall final : public RpcCall, public std::enable_shared_from_this<I
   }
 
   const ClientIdentity& get_client() const override { return caller_->client; }
+  Clock::time_point get_last_request_time() const override { return *caller_->last_request_time; }
+  std::stop_token get_disconnection_token() const override { return caller_->disconnection.get_token(); }
   const std::string& get_body() const override { return header_.body(); }
   std::size_t get_payload_size() const override { return payload_size_; }
 
@@ -167,6 +174,8 @@ class IncomingCall final : public RpcCall, public std::enable_shared_from_this<I
 void ServerSession::on_header(std::string header, std::size_t payload_size) {
   auto request = parse_message<pb::RpcRequestHeader>(header);
   const std::uint32_t method_id = request.method_id();
+  if (!caller_->last_request_time) caller_->last_request_time = dispatcher_.share_request_time(request.caller_id());
+  *caller_->last_request_time = Clock::now();
   dispatcher_.dispatch(
       method_id, std::make_shared<IncomingCall>(loop_, weak_from_this(), caller_, std::move(request), payload_size));
 }
@@ -204,6 +213,13 @@ void RpcDispatcher::accept(Connection& connection) {
                          connection.get_client().is_administrator() ? kRpcLimits : kNamedClientLimits);
   std::erase_if(connections_, [](const ServedConnection& served) { return served.connection.expired(); });
   connections_.push_back({connection.weak_from_this()});
+  std::erase_if(request_times_, [](const auto& entry) { return entry.second.expired(); });
+}
+
+std::shared_ptr<RequestTime> RpcDispatcher::share_request_time(std::uint64_t caller_id) {
+  std::shared_ptr<RequestTime> time = request_times_[caller_id].lock();
+  if (!time) request_times_[caller_id] = time = std::make_shared<RequestTime>();
+  return time;
 }
 
 void RpcDispatcher::close_stalled_connections(int max_check_count) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <unordered_map>
 #include <vector>
 
@@ -19,6 +20,8 @@ inline constexpr std::uint32_t kDiscardMethodId = 200;
 // Returns the frame of a request or response. `payload` may be null. Throws InvalidInputError if a limit is exceeded.
 OutgoingFrame make_rpc_frame(const google::protobuf::MessageLite& header, std::shared_ptr<const Buffer> payload);
 
+using RequestTime = std::atomic<Clock::time_point>;
+
 // The RPC methods of a transport. For event loop handlers only.
 class RpcDispatcher {
  public:
@@ -34,6 +37,9 @@ class RpcDispatcher {
   void accept(Connection& connection);
 
   void dispatch(std::uint32_t method_id, const std::shared_ptr<RpcCall>& call);
+
+  // Returns the time of the latest request of a calling process, which its connections share and update.
+  std::shared_ptr<RequestTime> share_request_time(std::uint64_t caller_id);
 
   // Implements net::set_revocations().
   void set_revocations(RevocationTimes revocations);
@@ -57,6 +63,8 @@ class RpcDispatcher {
   EventLoop& loop_;
   std::vector<ServedConnection> connections_;
   std::unordered_map<std::uint32_t, Method> methods_;
+  // By caller ID.
+  std::unordered_map<std::uint64_t, std::weak_ptr<RequestTime>> request_times_;
   std::optional<RevocationTimes> revocations_;
   // The method IDs and calls of named clients, until there are revocations_.
   std::vector<std::pair<std::uint32_t, std::shared_ptr<RpcCall>>> waiting_calls_;

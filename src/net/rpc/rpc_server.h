@@ -5,11 +5,13 @@
 #include <exception>
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "net/transport/message.h"
 #include "net/transport/transport.h"
 #include "util/buffer.h"
+#include "util/clock.h"
 
 namespace pipesort::net {
 
@@ -20,6 +22,13 @@ class RpcCall {
   virtual ~RpcCall() = default;
 
   virtual const ClientIdentity& get_client() const = 0;
+
+  // When the latest request of the calling process arrived, on any connection.
+  virtual Clock::time_point get_last_request_time() const = 0;
+
+  // Is stopped on the event loop when the connection has closed. A caller that has cancelled a call closes it as soon
+  // as its other calls on that connection have ended.
+  virtual std::stop_token get_disconnection_token() const = 0;
 
   // The serialized request: see parse_message().
   virtual const std::string& get_body() const = 0;

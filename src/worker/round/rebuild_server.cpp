@@ -1,5 +1,6 @@
 #include "worker/round/rebuild_server.h"
 
+#include "util/concurrency/wait.h"
 #include "util/concurrency/work_class.h"
 
 namespace pipesort::worker {
@@ -8,9 +9,15 @@ namespace {
 void serve_call(const Round& round, const WorkClass& work_class, const std::shared_ptr<net::RpcCall>& call,
                 const pb::RebuildRequest& request, const std::stop_token& stop) {
   const ScopedWorkClass scope(work_class);
+  // An owner that gives up must not leave this thread and its buffers waiting for a hung column.
+  std::stop_source cancellation;
+  const auto cancel = [&] { cancellation.request_stop(); };
+  const std::stop_callback on_stop(stop, cancel);
+  const std::stop_callback on_disconnection(call->get_disconnection_token(), cancel);
   try {
-    call->reply(pb::ReadFileReply(),
-                round.rebuilder.value().rebuild_requested_piece(request, round.list_slow_disks(), stop));
+    throw_if_cancelled(cancellation.get_token());
+    call->reply(pb::ReadFileReply(), round.rebuilder.value().rebuild_requested_piece(request, round.list_slow_disks(),
+                                                                                     cancellation.get_token()));
   } catch (const std::exception&) {
     call->fail(std::current_exception());
   }

@@ -7,6 +7,7 @@
 #include "network_fixture.h"
 #include "proto/common.pb.h"
 #include "util/concurrency/blocking_queue.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::net {
 namespace {
@@ -49,6 +50,16 @@ class RpcTest : public NetworkTest, public testing::WithParamInterface<bool> {
 };
 
 INSTANTIATE_TEST_SUITE_P(PlainAndTls, RpcTest, testing::Bool());
+
+TEST_P(RpcTest, ServerLearnsThatTheCallerHasCancelledItsOnlyCall) {
+  const std::stop_source stop;
+  std::future<RpcResponse> response = start_call(make_request(kDeferredMethodId), stop.get_token());
+  const std::shared_ptr<RpcCall> call = deferred_calls.pop({}).value();
+  EXPECT_FALSE(call->get_disconnection_token().stop_requested());
+  stop.request_stop();
+  EXPECT_THROW(response.get(), CancelledError);
+  EXPECT_FALSE(sleep_unless_stopped(60s, call->get_disconnection_token()));
+}
 
 TEST_P(RpcTest, CarriesBodyAndPayloadBothWays) {
   for (const std::size_t payload_size : {0, 1, 100, 16384, 65537, 5'000'000}) {

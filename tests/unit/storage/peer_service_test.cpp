@@ -1,6 +1,7 @@
 #include <list>
 #include <thread>
 
+#include "storage/files/block_checksums.h"
 #include "storage/peer_protocol.h"
 #include "storage/piece_read.h"
 #include "storage/storage_fixture.h"
@@ -66,6 +67,47 @@ TEST_F(BusyPeerServiceTest, LookupsOfAHungDiskLeaveMemoryForLookupsOfTheOtherDis
   for (int count = 0; count < 8; ++count) start_read(0, kMaxLookupSize);
   EXPECT_EQ(net::convert_to_string(start_read(1, kMaxLookupSize).wait({})), bytes.substr(0, kMaxLookupSize));
   EXPECT_TRUE(server->disks.get_disk(0).is_usable()) << "the read has waited for io_timeout";
+}
+
+class RepeatedWriteTest : public StorageTest {
+ protected:
+  template <typename Request>
+  void call_server(std::uint32_t method_id, Request request, Buffer payload) const {
+    request.mutable_write()->set_write_id(7);
+    request.mutable_write()->set_dataset_id(kDatasetId);
+    request.mutable_write()->set_file_id(1);
+    net::RpcClient(server->transport)
+        .call({.address = addresses.at("server"), .method_id = method_id, .body = request.SerializeAsString(),
+               .payload = std::make_shared<Buffer>(std::move(payload))});
+  }
+
+  void write_block(std::size_t block_index) const {
+    pb::WriteFileRequest request;
+    request.set_offset(block_index * kIoAlignment);
+    call_server(kWriteFileMethodId, request, copy_to_buffer(bytes.substr(request.offset(), kIoAlignment)));
+  }
+
+  void finish_file() const {
+    pb::ChecksumFile checksums = create_checksums(/*file_id=*/1);
+    extend_checksums(checksums, std::as_bytes(std::span(bytes)), {});
+    call_server(kFinishFileMethodId, pb::FinishFileRequest(), serialize_checksums(checksums));
+  }
+
+  const std::string bytes = make_records(kIoAlignment, 3);
+  const std::unique_ptr<StorageNode> server = start_node("server");
+};
+
+TEST_F(RepeatedWriteTest, EachCallMayBeRepeated) {
+  for (const std::size_t block_index : {2, 2, 0, 1, 0}) write_block(block_index);
+  finish_file();
+  finish_file();
+  EXPECT_EQ(io::read_small_file(server->get_data_path(1)), bytes);
+}
+
+TEST_F(RepeatedWriteTest, RepeatedWriteDoesNotCountForAMissingOne) {
+  for (const std::size_t block_index : {0, 2, 2}) write_block(block_index);
+  EXPECT_THROW(finish_file(), Error);
+  EXPECT_TRUE(server->list_file_ids().empty());
 }
 
 class FilePartTest : public StorageTest {

@@ -1,4 +1,4 @@
-#include "client/mount/pinned_dataset.h"
+#include "client/pinned_dataset.h"
 
 #include <algorithm>
 
@@ -17,25 +17,27 @@ bool has_equal_entries(const storage::WorkerAddresses& first, const storage::Wor
 }  // namespace
 
 PinnedDataset::PinnedDataset(ApiClient& api, storage::StorageContext context, std::string name,
-                             std::uint64_t dataset_id, const std::stop_token& stop)
+                             std::optional<std::uint64_t> dataset_id, const std::stop_token& stop)
     : api_(api),
       context_(std::move(context)),
       name_(std::move(name)),
-      dataset_id_(dataset_id),
-      sources_(acquire_sources(stop)),
+      sources_(acquire_sources(dataset_id, stop)),
       manifest_(sources_->manifest) {}
 
-std::shared_ptr<const PinnedDataset::Sources> PinnedDataset::acquire_sources(const std::stop_token& stop) const {
+std::shared_ptr<const PinnedDataset::Sources> PinnedDataset::acquire_sources(std::optional<std::uint64_t> dataset_id,
+                                                                             const std::stop_token& stop) const {
+  std::shared_ptr<const Lease> lease;
   try {
-    const auto lease = std::make_shared<const Lease>(api_, name_, stop);
-    const pb::ReadLease& message = lease->get_message();
-    if (message.manifest().header().dataset_id() == dataset_id_) {
-      return make_sources(lease, std::make_shared<pb::Manifest>(message.manifest()), message.worker_addresses());
-    }
+    lease = std::make_shared<const Lease>(api_, name_, stop);
   } catch (const NotFoundError&) {
-    throw StaleDatasetError("dataset {} with dataset_id={} has been removed", name_, format_id(dataset_id_));
+    if (!dataset_id) throw;
+    throw StaleDatasetError("dataset {} with dataset_id={} has been removed", name_, format_id(*dataset_id));
   }
-  throw StaleDatasetError("dataset {} with dataset_id={} has been replaced", name_, format_id(dataset_id_));
+  const pb::ReadLease& message = lease->get_message();
+  if (dataset_id && message.manifest().header().dataset_id() != *dataset_id) {
+    throw StaleDatasetError("dataset {} with dataset_id={} has been replaced", name_, format_id(*dataset_id));
+  }
+  return make_sources(lease, lease->share_manifest(), message.worker_addresses());
 }
 
 std::shared_ptr<const PinnedDataset::Sources> PinnedDataset::make_sources(
@@ -63,8 +65,12 @@ std::unique_ptr<storage::PartitionReader> PinnedDataset::create_reader(int parti
                                                                        std::size_t memory_bytes,
                                                                        const std::stop_token& stop) const {
   const std::shared_ptr<const Sources> sources = get_sources();
-  const storage::PartitionReader::Options options{
-      dataset_id_, manifest_->header().record_size(), first_record, record_count, memory_bytes, sources->parity};
+  const storage::PartitionReader::Options options{manifest_->header().dataset_id(),
+                                                  manifest_->header().record_size(),
+                                                  first_record,
+                                                  record_count,
+                                                  memory_bytes,
+                                                  sources->parity};
   return std::make_unique<storage::PartitionReader>(context_, options, sources->manifest->partitions(partition_index),
                                                     sources->addresses, stop);
 }
@@ -90,7 +96,7 @@ bool PinnedDataset::try_renew(bool needs_manifest, const std::stop_token& stop) 
 
 bool PinnedDataset::try_acquire(const std::stop_token& stop) {
   try {
-    set_sources(acquire_sources(stop));
+    set_sources(acquire_sources(manifest_->header().dataset_id(), stop));
     return true;
   } catch (const Error&) {
     return false;
@@ -107,6 +113,10 @@ void PinnedDataset::renew_if_due(const std::stop_token& stop) {
 }
 
 void PinnedDataset::refresh(const std::stop_token& stop) {
+  const Clock::time_point call_time = Clock::now();
+  const MutexLock lock(refresh_mutex_);
+  if (refresh_start_time_ > call_time) return;
+  refresh_start_time_ = Clock::now();
   if (!try_renew(/*needs_manifest=*/true, stop)) try_acquire(stop);
 }
 

@@ -1,0 +1,74 @@
+"""put and get outlast broken connections, returning workers and the pauses of other clients."""
+
+import signal
+import subprocess
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from harness.clients import NamedClient
+from harness.network import CLIENTS, Network
+from harness.records import assert_same_records, make_records
+from harness.waiting import wait_until
+
+RECORDS = make_records(300_000)
+
+
+def wait_for_connection(cluster, client, node_index):
+    command = ["ss", "--tcp", "--numeric", "--processes", "dst", cluster.get_process("worker", node_index)["address"]]
+    wait_until(lambda: f"pid={client.process.pid}," in subprocess.check_output(command, text=True), "the client reads")
+
+
+@pytest.mark.core
+@pytest.mark.parametrize("protection", [["--replicas", 2], ["--parity"]], ids=["replicas", "parity"])
+def test_get_uses_a_worker_that_has_returned_since_its_start(start_cluster, protection):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.put_bytes("input", RECORDS, *protection)
+    down_indexes = [0, 1] if protection == ["--parity"] else [0]
+    cluster.kill_workers_and_wait(*down_indexes)
+    # The reads of worker 2 are still pending when it is killed.
+    cluster.set_disk_fault(2, 0, "hang")
+    client = NamedClient(cluster, "reader", "consumer").spawn("get", "input", "-")
+    wait_for_connection(cluster, client, 2)
+    cluster.start()
+    cluster.kill("worker", 2)
+    assert_same_records(client.wait().stdout, RECORDS)
+
+
+@pytest.mark.core
+def test_transfers_of_one_copy_outlast_a_broken_connection(start_cluster):
+    cluster = start_cluster(nodes=1, disks=2)
+    with closing(Network(cluster)) as network:
+        cluster.restart("worker", 0)
+        # The receiver of a corrupt frame closes the connection.
+        network.corrupt((CLIENTS, 0))
+        cluster.put_bytes("input", RECORDS)
+        network.corrupt((0, CLIENTS))
+        assert_same_records(cluster.get_bytes("input"), RECORDS)
+        cluster.run("verify", "input")
+
+
+def test_paused_gets_do_not_take_the_memory_in_turns(start_cluster):
+    paused_count = 6
+    cluster = start_cluster(nodes=1, disks=2, memory="64MiB", failure_timeout="6s")
+    cluster.run("generate", "large", "--records", 1_500_000)
+    cluster.put_bytes("small", RECORDS[:10_000_000])
+    cluster.throttle_link(0, "2MB/s")
+    clients = []
+    try:
+        for index in range(paused_count):
+            clients.append(cluster.spawn("get", "large", cluster.directory / f"download-{index}.dat"))
+            wait_for_connection(cluster, clients[-1], 0)
+        for client in clients:
+            client.process.send_signal(signal.SIGSTOP)
+        cluster.throttle_link(0, "5GB/s")
+        assert_same_records(cluster.get_bytes("small"), RECORDS[:10_000_000])
+        # Each disconnection follows a failure_timeout in which that client has held the memory.
+        log = Path(cluster.get_process("worker", 0)["log"]).read_text()
+        assert 0 < log.count("stalled_caller_disconnected") <= paused_count // 2
+    finally:
+        for client in clients:
+            client.process.send_signal(signal.SIGCONT)
+    for client in clients:
+        client.wait()
