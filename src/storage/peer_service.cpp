@@ -32,6 +32,10 @@ constexpr std::chrono::hours kIdleWriteTimeout{6};
 constexpr std::size_t kArenaBytesPerCachedByte = 128;
 constexpr std::size_t kThreadCountPerDisk = 2;
 
+std::size_t get_buffer_size(const pb::ReadFileRequest& request) {
+  return get_read_capacity(request.record_count() * request.record_size());
+}
+
 // Returns `call` if it is that of an upload or a download, and otherwise null.
 Call select_client_call(const Call& call, const pb::WorkClass& work_class) {
   return work_class.job_key() == 0 ? call : nullptr;
@@ -48,10 +52,19 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
         readers_(store, arena->get_capacity() / kArenaBytesPerCachedByte),
         memory_(std::make_shared<TransferMemory>(arena)) {
     const std::size_t disk_count = store.get_disks().get_disk_count();
+    const std::size_t root_count = store.get_import_calls().get_roots().size();
+    const std::size_t source_count = disk_count + root_count;
+    while (lookup_memories_.size() < source_count) {
+      lookup_memories_.push_back(std::make_shared<TransferMemory>(arena, kLookupReserveBytes, source_count));
+    }
+    // A disk or root that hangs keeps the memory of its running reads until io_timeout.
+    const std::size_t max_source_bytes = memory_->get_max_borrowed_bytes() / 2;
     for (std::size_t index = 0; index < disk_count; ++index) {
-      lookup_memories_.push_back(std::make_shared<TransferMemory>(arena, kLookupReserveBytes, disk_count));
       disk_threads_.emplace_back(kThreadCountPerDisk);
-      read_gates_.emplace_back(store.get_disks(), index);
+      std::deque<SlowDiskGate>& gates = read_gates_.emplace_back();
+      // The files of a root may be spread over the queues of all disks.
+      while (gates.size() < root_count) gates.emplace_back(store.get_disks(), index, max_source_bytes / disk_count);
+      gates.emplace_back(store.get_disks(), index, max_source_bytes);
     }
   }
 
@@ -152,8 +165,9 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       request.mutable_work_class()->set_kind(pb::WorkClass::lookup);
       return request_read_buffer(call, request, /*gate=*/nullptr);
     }
-    SlowDiskGate& gate = read_gates_[request.replica().disk_index()];
-    gate.submit_read(std::bind_front(&Handlers::request_read_buffer, shared_from_this(), call, request, &gate));
+    SlowDiskGate& gate = read_gates_[request.replica().disk_index()][find_root_index(request)];
+    gate.submit_read(get_buffer_size(request),
+                     std::bind_front(&Handlers::request_read_buffer, shared_from_this(), call, request, &gate));
   }
 
   std::set<std::uint64_t> list_unfinished_dataset_ids() {
@@ -168,7 +182,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   }
 
   void shut_down() {
-    for (SlowDiskGate& gate : read_gates_) gate.clear();
+    for (std::deque<SlowDiskGate>& gates : read_gates_) std::ranges::for_each(gates, &SlowDiskGate::clear);
     for (const auto& memory : lookup_memories_) memory->clear();
     memory_->clear();
     for (ThreadPool& threads : disk_threads_) threads.shut_down();
@@ -196,11 +210,23 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     });
   }
 
+  // Returns the number of import roots for a managed file.
+  std::size_t find_root_index(const pb::ReadFileRequest& request) const {
+    return store_.get_import_calls().find_root_index(request.replica().imported().path());
+  }
+
+  const std::shared_ptr<TransferMemory>& get_lookup_memory(const pb::ReadFileRequest& request) const {
+    const std::size_t root_index = find_root_index(request);
+    const bool is_in_root = root_index < store_.get_import_calls().get_roots().size();
+    return lookup_memories_[root_index + (is_in_root ? 0 : request.replica().disk_index())];
+  }
+
   // `gate` has started the read, or is null for a lookup.
   void request_read_buffer(const Call& call, const pb::ReadFileRequest& request, SlowDiskGate* gate) {
+    const std::size_t size = get_buffer_size(request);
     // Its last copy is destroyed when the read has ended in any way.
-    const std::shared_ptr<SlowDiskGate> admission(gate, [self = shared_from_this()](SlowDiskGate* used_gate) {
-      if (used_gate != nullptr) used_gate->finish_read();
+    const std::shared_ptr<SlowDiskGate> admission(gate, [self = shared_from_this(), size](SlowDiskGate* used_gate) {
+      if (used_gate != nullptr) used_gate->finish_read(size);
     });
     const auto on_buffer = [self = shared_from_this(), call, request, admission](Buffer buffer) {
       self->post(request.replica().disk_index(), call,
@@ -209,9 +235,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
                  });
     };
     try {
-      (gate != nullptr ? memory_ : lookup_memories_[request.replica().disk_index()])
-          ->request(get_read_capacity(request.record_count() * request.record_size()), on_buffer,
-                    select_client_call(call, request.work_class()));
+      (gate != nullptr ? memory_ : get_lookup_memory(request))
+          ->request(size, on_buffer, select_client_call(call, request.work_class()));
     } catch (const Error&) {
       call->fail(std::current_exception());
     }
@@ -326,10 +351,11 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   ReadPermissions read_permissions_;
   ReaderCache readers_;
   const std::shared_ptr<TransferMemory> memory_;
-  // By disk index.
+  // One for each import root, and then one for each disk.
   std::vector<std::shared_ptr<TransferMemory>> lookup_memories_;
   std::atomic<bool> has_memory_shortage_ = false;
-  std::deque<SlowDiskGate> read_gates_;
+  // By disk index and find_root_index().
+  std::deque<std::deque<SlowDiskGate>> read_gates_;
   std::deque<ThreadPool> disk_threads_;
   Mutex mutex_;
   // By write ID.

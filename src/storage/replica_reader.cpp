@@ -32,34 +32,37 @@ record::InputFile describe_lines(const pb::ImportedFile& imported, std::size_t r
 
 }  // namespace
 
-struct ReplicaReader::Source {
+struct ReplicaReader::Source : std::enable_shared_from_this<Source> {
   Source(FileStore& store, const DataFileInfo& info, pb::Replica replica)
       : store(store), info(info), replica(std::move(replica)) {
     this->replica.set_disk_index(store.locate_replica(info, this->replica));
+    if (this->replica.has_imported()) root_calls = store.get_import_calls().get_queue(this->replica.imported().path());
   }
 
   std::uint64_t get_size() const { return info.record_count * info.record_size; }
   ManagedDirectory& get_directory() const { return store.get_directory(replica.disk_index()); }
 
-  std::shared_ptr<io::File> open_file() {
-    const MutexLock lock(mutex);
-    std::shared_ptr<io::File> file = shared_file.lock();
-    if (file) return file;
-    file = replica.has_imported() ? store.open_imported_file(replica.imported())
-                                  : get_directory().open_data(info.dataset_id, info.file_id, get_size());
-    shared_file = file;
-    return file;
-  }
+  struct Submission {
+    // Weak, so that a read whose caller has given up does not keep its buffer while the open hangs.
+    std::weak_ptr<PendingRead::State> state;
+    io::Disk* disk = nullptr;
+    ReadMode mode = ReadMode::kVerified;
+    io::DiskCallback callback;
+    WorkClass work_class = ScopedWorkClass::get_current();
+  };
 
-  void request_checksums() {
-    const MutexLock lock(mutex);
-    if (checksum_read) return;
-    std::shared_ptr<io::File> file = get_directory().open_checksums(info.dataset_id, info.file_id);
-    const std::size_t size = std::clamp<std::size_t>(file->get_status().size, 1, kMaxChecksumFileSize);
+  // Submits the read to its disk, once the file is open. Does not block.
+  void submit_read(Submission submission);
+  void finish_opening(const OpenReplica& opened, const io::DiskResult& result);
+  // Returns a callback that calls `callback` after it has verified that the imported `file` is unchanged.
+  io::DiskCallback add_identity_check(std::shared_ptr<io::File> file, io::DiskCallback callback) const;
+
+  void request_checksums(io::Disk& disk, const OpenReplica& opened) REQUIRES(mutex) {
+    const std::size_t size = std::clamp<std::size_t>(opened.checksum_file_size, 1, kMaxChecksumFileSize);
     checksum_buffer = std::make_shared<Buffer>(allocate_heap_buffer(size));
-    io::DiskRequest request = make_read_request(std::move(file), 0, size, checksum_buffer);
+    io::DiskRequest request = make_read_request(opened.checksums, 0, size, checksum_buffer);
     request.is_urgent = true;
-    checksum_read = get_directory().get_disk().submit(std::move(request));
+    checksum_read = disk.submit(std::move(request));
   }
 
   // Requires an earlier request_checksums().
@@ -81,7 +84,11 @@ struct ReplicaReader::Source {
   FileStore& store;
   const DataFileInfo info;
   pb::Replica replica;
+  // Null unless the file is imported.
+  std::shared_ptr<io::CallQueue> root_calls;
   Mutex mutex;
+  // Not empty while the file is being opened.
+  std::vector<Submission> waiting_submissions GUARDED_BY(mutex);
   std::weak_ptr<io::File> shared_file GUARDED_BY(mutex);
   std::optional<io::DiskFuture> checksum_read GUARDED_BY(mutex);
   std::shared_ptr<Buffer> checksum_buffer GUARDED_BY(mutex);
@@ -113,6 +120,7 @@ struct PendingRead::State {
   }
 
   void wait_for_transfer(const std::stop_token& stop) {
+    future.wait_until_ready(stop);
     std::size_t transferred_size = 0;
     // Without a file, the error is that of opening it.
     translate_errors([&] { transferred_size = future.wait(stop); }, file ? read_offset : 0,
@@ -121,7 +129,6 @@ struct PendingRead::State {
   }
 
   void check_transfer(std::size_t transferred_size, const std::stop_token& stop) {
-    if (source->replica.has_imported()) verify_identity(*file, source->replica.imported());
     if (lines && read_offset + transferred_size >= lines->get_trailer_offset()) {
       lines->add_missing_terminator({buffer->data(), read_size}, read_offset);
       transferred_size = read_size;
@@ -159,6 +166,57 @@ struct PendingRead::State {
   std::stop_source stop_source;
   std::function<void(MutableBytes, const std::stop_token&)> fill;
 };
+
+void ReplicaReader::Source::submit_read(Submission submission) {
+  const std::shared_ptr<PendingRead::State> state = submission.state.lock();
+  if (!state) return;
+  MutexLock lock(mutex);
+  std::shared_ptr<io::File> file = shared_file.lock();
+  if (!file || (state->has_checksums && !checksum_read)) {
+    waiting_submissions.push_back(std::move(submission));
+    if (waiting_submissions.size() > 1) return;
+    const bool needs_checksums = state->has_checksums && !checksum_read;
+    lock.unlock();
+    const auto opened = std::make_shared<OpenReplica>();
+    return store.start_opening(
+        info, replica, needs_checksums, opened,
+        [self = shared_from_this(), opened](const io::DiskResult& result) { self->finish_opening(*opened, result); });
+  }
+  lock.unlock();
+  state->file = file;
+  io::DiskRequest request = make_read_request(file, state->read_offset, state->read_size, state->buffer);
+  request.is_urgent = submission.mode != ReadMode::kVerified;
+  if (submission.mode == ReadMode::kSubstitute) request.stall_policy = io::StallPolicy::kFail;
+  request.stop = state->stop_source.get_token();
+  request.work_class = submission.work_class;
+  if (root_calls) submission.callback = add_identity_check(std::move(file), std::move(submission.callback));
+  submission.disk->submit(std::move(request), std::move(submission.callback));
+}
+
+void ReplicaReader::Source::finish_opening(const OpenReplica& opened, const io::DiskResult& result) {
+  MutexLock lock(mutex);
+  std::vector<Submission> submissions = std::exchange(waiting_submissions, {});
+  if (!result.error) {
+    shared_file = opened.data;
+    const ScopedWorkClass scope(submissions.front().work_class);
+    if (opened.checksums) request_checksums(*submissions.front().disk, opened);
+  }
+  lock.unlock();
+  for (Submission& submission : submissions) {
+    result.error ? submission.callback(result) : submit_read(std::move(submission));
+  }
+}
+
+io::DiskCallback ReplicaReader::Source::add_identity_check(std::shared_ptr<io::File> file,
+                                                           io::DiskCallback callback) const {
+  return [calls = root_calls, imported = replica.imported(), file = std::move(file),
+          callback = std::move(callback)](const io::DiskResult& transfer) {
+    if (transfer.error) return callback(transfer);
+    calls->submit(
+        {.path = file->get_path()}, [file, imported] { verify_identity(*file, imported); },
+        [callback, transfer](const io::DiskResult& check) { callback(check.error ? check : transfer); });
+  };
+}
 
 PendingRead::PendingRead(Buffer buffer, std::function<void(MutableBytes, const std::stop_token&)> fill)
     : state_(std::make_shared<State>()) {
@@ -243,13 +301,7 @@ PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record
     };
   }
   try {
-    state->file = source_->open_file();
-    if (state->has_checksums) source_->request_checksums();
-    io::DiskRequest request = make_read_request(state->file, state->read_offset, state->read_size, state->buffer);
-    request.is_urgent = mode != ReadMode::kVerified;
-    if (mode == ReadMode::kSubstitute) request.stall_policy = io::StallPolicy::kFail;
-    request.stop = state->stop_source.get_token();
-    source_->get_directory().get_disk().submit(std::move(request), callback);
+    source_->submit_read({state, &source_->get_directory().get_disk(), mode, callback});
   } catch (const Error&) {
     callback({.error = std::current_exception()});
   }

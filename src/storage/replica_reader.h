@@ -68,14 +68,14 @@ class PendingRead {
 // reads are pending, so a task may hold a reader for each of thousands of files. Thread-safe.
 class ReplicaReader {
  public:
-  // Runs on a disk thread, or inside read(). It must not block: pass the read on, and call wait() there.
+  // Runs on any thread, or inside read(). It must not block: pass the read on, and call wait() there.
   using Callback = std::function<void(PendingRead)>;
 
   ReplicaReader(FileStore& store, const DataFileInfo& file, pb::Replica replica);
 
-  // Submits a read of records [first_record, first_record + record_count), which must not be empty. `buffer` needs
-  // get_read_capacity() or get_sample_read_capacity(). All failures of the replica are reported by PendingRead::wait().
-  // `on_complete`, if set, receives a second handle to the read when the disk has finished it.
+  // Does not block. Submits a read of records [first_record, first_record + record_count), which must not be empty.
+  // `buffer` needs get_read_capacity() or get_sample_read_capacity(). All failures of the replica are reported by
+  // PendingRead::wait(). `on_complete`, if set, receives a second handle to the read when the disk has finished it.
   PendingRead read(std::uint64_t first_record, std::uint64_t record_count, Buffer buffer,
                    ReadMode mode = ReadMode::kVerified, Callback on_complete = {}) const;
 

@@ -39,6 +39,7 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
   void serve_requests();
 
   bool has_waiting_request();
+  std::size_t get_max_borrowed_bytes() const { return max_borrowed_bytes_; }
 
   // Discards the waiting requests.
   void clear();

@@ -102,19 +102,16 @@ pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
   return heartbeat;
 }
 
-// It runs on the thread of the commands, so that none is applied between the scan of a disk and its return.
+// It runs on the thread of the disk's commands, so that none is applied between its scan and its return.
 void WorkerNode::start_attaching_disks() {
-  std::vector<std::size_t> disk_indexes;
-  if (is_attaching_disks_) return;
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
-    if (identities_.may_disk_return(index)) disk_indexes.push_back(index);
+    if (is_attaching_[index] || !identities_.may_disk_return(index)) continue;
+    is_attaching_[index] = true;
+    commands_.post_to_disk(index, [this, index](const std::stop_token&) {
+      attach_disk(index);
+      is_attaching_[index] = false;
+    });
   }
-  if (disk_indexes.empty()) return;
-  is_attaching_disks_ = true;
-  command_thread_.post([this, disk_indexes](const std::stop_token&) {
-    for (const std::size_t index : disk_indexes) attach_disk(index);
-    is_attaching_disks_ = false;
-  });
 }
 
 void WorkerNode::attach_disk(std::size_t disk_index) {
@@ -145,11 +142,7 @@ void WorkerNode::handle_message(pb::CoordinatorMessage message) {
   }
   for (const pb::TaskUpdate& update : message.update_tasks()) tasks_.update_task(update);
   for (const std::uint64_t task_id : message.release_task_ids()) tasks_.release_task(task_id);
-  for (const pb::DatasetCommand& command : message.dataset_commands()) {
-    command_thread_.post([this, command, arrival_time = Clock::now()](const std::stop_token& stop) {
-      if (!stop.stop_requested()) apply_command(command, arrival_time, stop);
-    });
-  }
+  for (const pb::DatasetCommand& command : message.dataset_commands()) commands_.submit_command(command);
 }
 
 WorkerContext WorkerNode::create_context(Seconds failure_timeout) {
@@ -176,26 +169,9 @@ WorkerContext WorkerNode::create_context(Seconds failure_timeout) {
   return context;
 }
 
-// A command that fails is not settled, so the coordinator repeats it after the next registration.
-void WorkerNode::apply_command(const pb::DatasetCommand& command, Clock::time_point arrival_time,
-                               const std::stop_token& stop) {
-  const std::string action = pb::DatasetCommand::Action_Name(command.action());
-  try {
-    // Writes to a published dataset may belong to a repair, which a repeated publication must not disturb.
-    const bool is_publish = command.action() == pb::DatasetCommand::publish;
-    if (!is_publish || !store_.is_published(command.dataset_id())) peer_service_.abort_writes(command.dataset_id());
-    store_.apply_command(command, arrival_time, stop);
-    // A write that arrived before its disk refused the dataset has opened a file again.
-    if (!is_publish && command.action() != pb::DatasetCommand::discard)
-      peer_service_.abort_writes(command.dataset_id());
-  } catch (const Error& error) {
-    spdlog::error("dataset_command_failed action={} dataset_id={} error={}", action, format_id(command.dataset_id()),
-                  quote_log_value(error.what()));
-    return;
-  }
-  spdlog::info("dataset_command_applied action={} dataset_id={}", action, format_id(command.dataset_id()));
+void WorkerNode::report_settled_command(std::uint64_t dataset_id) {
   const MutexLock lock(mutex_);
-  settled_dataset_ids_.push_back(command.dataset_id());
+  settled_dataset_ids_.push_back(dataset_id);
   link_.request_heartbeat();
 }
 

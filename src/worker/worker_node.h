@@ -7,6 +7,7 @@
 #include "storage/peer_service.h"
 #include "util/concurrency/mutex.h"
 #include "worker/control_link.h"
+#include "worker/dataset_commands.h"
 #include "worker/disk_identity.h"
 #include "worker/hardware_store.h"
 #include "worker/link_emulator.h"
@@ -34,7 +35,7 @@ class WorkerNode final : private ControlHandler {
   void handle_message(pb::CoordinatorMessage message) override;
 
   WorkerContext create_context(Seconds failure_timeout);
-  void apply_command(const pb::DatasetCommand& command, Clock::time_point arrival_time, const std::stop_token& stop);
+  void report_settled_command(std::uint64_t dataset_id);
   void start_attaching_disks();
   void attach_disk(std::size_t disk_index);
   void fill_inventory(pb::Registration& registration);
@@ -65,9 +66,9 @@ class WorkerNode final : private ControlHandler {
   std::vector<std::uint64_t> settled_dataset_ids_ GUARDED_BY(mutex_);
   bool has_new_hardware_ GUARDED_BY(mutex_) = false;
   bool has_new_disk_ GUARDED_BY(mutex_) = false;
-  std::atomic<bool> is_attaching_disks_ = false;
-  // One thread, so that commands apply in order.
-  ThreadPool command_thread_{1};
+  // By disk index.
+  std::vector<std::atomic<bool>> is_attaching_ = std::vector<std::atomic<bool>>(disks_.get_disk_count());
+  DatasetCommands commands_{store_, peer_service_, std::bind_front(&WorkerNode::report_settled_command, this)};
   TaskTable tasks_;
 };
 

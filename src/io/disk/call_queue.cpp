@@ -27,14 +27,13 @@ void CallQueue::submit(CallOptions options, std::function<void()> function, Disk
   callback({.error = error});
 }
 
-std::shared_ptr<File> CallQueue::adopt_file(std::shared_ptr<File> file) {
-  File* const address = file.get();
-  return {address, [self = shared_from_this(), file = std::move(file)](const File* closed) mutable {
-            CallOptions options{.path = closed->get_path(), .frees_blocks = true};
+std::shared_ptr<void> CallQueue::defer_destruction(std::shared_ptr<void> object, const std::filesystem::path& path) {
+  return {nullptr,
+          [self = shared_from_this(), object = std::move(object), name = path.string()](void* /*address*/) mutable {
             const MutexLock lock(self->mutex_);
             // The queue's thread destroys the function.
             self->enqueue(
-                std::move(options), [file = std::move(file)] {}, /*callback=*/nullptr);
+                {.path = name, .frees_blocks = true}, [object = std::move(object)] {}, /*callback=*/nullptr);
           }};
 }
 

@@ -56,8 +56,13 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
     }
   }
 
-  // Returns a reference to `file` whose last copy is destroyed without blocking, because this queue closes the file.
-  std::shared_ptr<File> adopt_file(std::shared_ptr<File> file);
+  // Returns a reference to `object`, whose destructor makes system calls for `path`. Its last copy is destroyed without
+  // blocking, because this queue runs that destructor.
+  template <typename Object>
+  std::shared_ptr<Object> adopt_object(const std::shared_ptr<Object>& object, const std::filesystem::path& path) {
+    return {defer_destruction(object, path), object.get()};
+  }
+  std::shared_ptr<File> adopt_file(const std::shared_ptr<File>& file) { return adopt_object(file, file->get_path()); }
 
   // Counts one of the kChecksPerIoTimeout checks of a deadline. Returns a description of a call in which one system
   // call has exceeded `io_timeout`, unless fail_all_calls() has abandoned it.
@@ -78,7 +83,7 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
   struct Call {
     CallOptions options;
     std::function<void()> function;
-    // Empty if the call closes a file, or has been abandoned.
+    // Empty if the call destroys an object, or has been abandoned.
     DiskCallback callback;
     Clock::time_point start_time;
     // Since the start of its latest system call.
@@ -86,6 +91,7 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
     bool blocks_queue = false;
   };
 
+  std::shared_ptr<void> defer_destruction(std::shared_ptr<void> object, const std::filesystem::path& path);
   void enqueue(CallOptions options, std::function<void()> function, DiskCallback callback) REQUIRES(mutex_);
   void run_thread();
   void run_next_call(MutexLock& lock) REQUIRES(mutex_);

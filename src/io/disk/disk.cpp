@@ -197,10 +197,6 @@ void Disk::check_readable(const File& file) { choose_dispatcher(file).check_usab
 
 void Disk::mark_failed(const std::string& reason) { dispatcher_->mark_failed(reason); }
 
-void Disk::handle_device_error(IoDirection direction, const std::string& message) {
-  dispatcher_->handle_device_error(direction, message);
-}
-
 bool Disk::has_resumed() const { return dispatcher_->has_resumed() && !has_running_call(); }
 
 bool Disk::has_running_call() const { return std::ranges::any_of(list_call_queues(), &CallQueue::has_running_call); }

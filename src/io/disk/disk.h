@@ -112,8 +112,6 @@ class Disk {
   void check_readable(const File& file);
   // Only the first `reason` is kept.
   void mark_failed(const std::string& reason);
-  // Takes a DiskFailedError of a system call on the directory's file system that was not a request. Blocks.
-  void handle_device_error(IoDirection direction, const std::string& message);
   // Returns whether the disk has failed by a missed deadline, and has answered since.
   bool has_resumed() const;
   // Returns whether a call may still change the directory.

@@ -45,7 +45,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   void shut_down();
 
   void mark_failed(const std::string& reason);
-  // Blocks. See Disk::handle_device_error().
+  // Takes the DiskFailedError of a request or call. Blocks.
   void handle_device_error(IoDirection direction, const std::string& message);
   void enforce_deadline();
   // Takes a missed deadline of the disk's CallQueue.

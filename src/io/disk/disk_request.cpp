@@ -30,9 +30,14 @@ bool DiskFuture::wait_for(Seconds timeout, const std::stop_token& stop) const {
   return state_->result.has_value();
 }
 
-std::size_t DiskFuture::wait(const std::stop_token& stop) const {
+void DiskFuture::wait_until_ready(const std::stop_token& stop) const {
   MutexLock lock(state_->mutex);
   wait_until(state_->completed, lock, stop, [&]() REQUIRES(state_->mutex) { return state_->result.has_value(); });
+}
+
+std::size_t DiskFuture::wait(const std::stop_token& stop) const {
+  wait_until_ready(stop);
+  const MutexLock lock(state_->mutex);
   if (state_->result->error) std::rethrow_exception(state_->result->error);
   return state_->result->transferred_bytes;
 }

@@ -70,6 +70,8 @@ class DiskFuture {
   // Returns whether the result is there within `timeout`. Throws CancelledError.
   bool wait_for(Seconds timeout, const std::stop_token& stop) const;
 
+  // Throws CancelledError.
+  void wait_until_ready(const std::stop_token& stop) const;
   // Waits, and returns the number of bytes transferred. Throws the request's error, or CancelledError.
   std::size_t wait(const std::stop_token& stop = {}) const;
 

@@ -10,6 +10,25 @@ namespace pipesort::storage {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+std::vector<fs::path> resolve_roots(std::vector<fs::path> roots) {
+  for (fs::path& root : roots) root = io::resolve_existing_prefix(root);
+  return roots;
+}
+
+fs::path resolve_import_path(const fs::path& path, const std::vector<fs::path>& roots) {
+  fs::path resolved_path = io::resolve_path(path);
+  const auto contains_path = [&](const fs::path& root) { return is_within_directory(resolved_path, root); };
+  if (std::ranges::none_of(roots, contains_path)) {
+    throw InvalidInputError("{} resolves to {}, which is not below an import root", path.string(),
+                            resolved_path.string());
+  }
+  return resolved_path;
+}
+
+}  // namespace
+
 void verify_identity(const io::File& file, const pb::ImportedFile& imported) {
   const io::FileStatus status = file.get_status();
   const std::int64_t ctime_ns = imported.has_ctime_ns() ? imported.ctime_ns() : status.ctime_ns;
@@ -29,8 +48,7 @@ bool is_within_directory(const fs::path& path, const fs::path& directory) {
 }
 
 FileStore::FileStore(std::string worker_name, io::DiskSet& disks, const std::vector<fs::path>& import_roots)
-    : worker_name_(std::move(worker_name)), disks_(disks) {
-  for (const fs::path& root : import_roots) import_roots_.push_back(io::resolve_existing_prefix(root));
+    : worker_name_(std::move(worker_name)), disks_(disks), import_calls_(disks, resolve_roots(import_roots)) {
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
     directories_.push_back(std::make_unique<ManagedDirectory>(disks_.get_disk(index)));
   }
@@ -75,14 +93,16 @@ void FileStore::confirm_replica(const DataFileInfo& file, const pb::Replica& rep
     }
     if (directory.get_damage_log().has_file(file.file_id))
       throw CorruptionError("an earlier read met a bad sector or checksum");
-    if (replica.has_imported()) return directory.get_disk().check_readable(*open_imported_file(replica.imported()));
+    const auto opened = std::make_shared<OpenReplica>();
+    const io::DiskFuture opening;
+    start_opening(file, replica, /*needs_checksums=*/true, opened, opening.make_callback());
     try {
-      directory.open_data(file.dataset_id, file.file_id, file.record_count * file.record_size);
-      directory.open_checksums(file.dataset_id, file.file_id);
+      opening.wait();
     } catch (const CorruptionError&) {
       directory.record_damage(file.dataset_id, file.file_id);
       throw;
     }
+    directory.get_disk().check_readable(*opened->data);
   } catch (const Error&) {
     rethrow_as_replica_error(file, replica);
   }
@@ -101,8 +121,10 @@ pb::Replica FileStore::describe_imported_file(const fs::path& path, std::uint64_
   fs::path resolved_path;
   io::FileStatus status;
   try {
-    resolved_path = resolve_import_path(path);
-    status = io::File::open_for_reading(resolved_path)->get_status();
+    std::tie(resolved_path, status) = import_calls_.run(path, [path, roots = import_calls_.share_roots()] {
+      const fs::path resolved = resolve_import_path(path, *roots);
+      return std::pair(resolved, io::File::open_for_reading(resolved)->get_status());
+    });
   } catch (const IoError& error) {
     throw InvalidInputError("{}", error.what());
   }
@@ -111,7 +133,7 @@ pb::Replica FileStore::describe_imported_file(const fs::path& path, std::uint64_
   }
   pb::Replica replica;
   replica.set_worker(worker_name_);
-  replica.set_disk_index(find_disk_index(resolved_path));
+  replica.set_disk_index(find_disk_index(resolved_path, status));
   pb::ImportedFile& imported = *replica.mutable_imported();
   imported.set_path(resolved_path);
   imported.set_offset(offset);
@@ -119,19 +141,19 @@ pb::Replica FileStore::describe_imported_file(const fs::path& path, std::uint64_
   imported.set_mtime_ns(status.mtime_ns);
   imported.set_ctime_ns(status.ctime_ns);
   imported.set_inode(status.inode);
-  imported.set_is_external(status.file_system_id !=
-                           disks_.get_disk(replica.disk_index()).get_status().file_system_id());
+  imported.set_is_external(status.file_system_id != disks_.get_disk(replica.disk_index()).get_file_system_id());
   return replica;
 }
 
 void FileStore::apply_command(const pb::DatasetCommand& command, Clock::time_point arrival_time,
-                              const std::stop_token& stop) {
+                              const std::stop_token& stop, std::optional<std::uint32_t> disk_index) {
   const std::uint64_t dataset_id = command.dataset_id();
   const bool deletes = command.action() == pb::DatasetCommand::remove ||
                        (command.action() == pb::DatasetCommand::abandon && !is_published(dataset_id));
   const std::set<std::uint64_t> file_ids(command.file_ids().begin(), command.file_ids().end());
   std::exception_ptr first_error;
   for (const auto& directory : directories_) {
+    if (disk_index && directory.get() != &get_directory(*disk_index)) continue;
     try {
       if (deletes) directory->delete_dataset(dataset_id, stop);
       if (!directory->get_disk().is_usable()) continue;
@@ -142,8 +164,8 @@ void FileStore::apply_command(const pb::DatasetCommand& command, Clock::time_poi
       if (command.action() == pb::DatasetCommand::discard && directory.get() == &get_directory(command.disk_index())) {
         directory->discard_files(dataset_id, file_ids, arrival_time);
       }
-    } catch (const io::DiskFailedError& error) {
-      directory->get_disk().handle_device_error(io::IoDirection::kWrite, error.what());
+    } catch (const io::DiskFailedError&) {
+      // The disk has failed or become read-only, which its status reports.
     } catch (const IoError&) {
       if (!first_error) first_error = std::current_exception();
     }
@@ -151,10 +173,21 @@ void FileStore::apply_command(const pb::DatasetCommand& command, Clock::time_poi
   if (first_error) std::rethrow_exception(first_error);
 }
 
-std::shared_ptr<io::File> FileStore::open_imported_file(const pb::ImportedFile& imported) const {
-  std::shared_ptr<io::File> file = io::File::open_for_reading(resolve_import_path(imported.path()));
-  verify_identity(*file, imported);
-  return file;
+void FileStore::start_opening(const DataFileInfo& file, const pb::Replica& replica, bool needs_checksums,
+                              std::shared_ptr<OpenReplica> result, io::DiskCallback callback) const {
+  if (!replica.has_imported()) {
+    return get_directory(replica.disk_index())
+        .start_opening(file.dataset_id, file.file_id, file.record_count * file.record_size, needs_checksums,
+                       std::move(result), std::move(callback));
+  }
+  const fs::path path = replica.imported().path();
+  const std::shared_ptr<io::CallQueue>& calls = import_calls_.get_queue(path);
+  auto open_file = [calls, roots = import_calls_.share_roots(), imported = replica.imported(),
+                    result = std::move(result)] {
+    result->data = calls->adopt_file(io::File::open_for_reading(resolve_import_path(imported.path(), *roots)));
+    verify_identity(*result->data, imported);
+  };
+  calls->submit({.path = path}, std::move(open_file), std::move(callback));
 }
 
 ManagedDirectory& FileStore::get_directory(std::uint32_t disk_index) const {
@@ -164,19 +197,7 @@ ManagedDirectory& FileStore::get_directory(std::uint32_t disk_index) const {
   return *directories_[disk_index];
 }
 
-fs::path FileStore::resolve_import_path(const fs::path& path) const {
-  fs::path resolved_path = io::resolve_path(path);
-  const auto contains_path = [&](const fs::path& root) { return is_within_directory(resolved_path, root); };
-  if (std::ranges::none_of(import_roots_, contains_path)) {
-    throw InvalidInputError("{} resolves to {}, which is not below an import root", path.string(),
-                            resolved_path.string());
-  }
-  return resolved_path;
-}
-
-std::uint32_t FileStore::find_disk_index(const fs::path& path) const {
-  struct stat status {};
-  if (io::get_file_system().stat(path, status) != 0) io::throw_errno("access", path);
+std::uint32_t FileStore::find_disk_index(const fs::path& path, const io::FileStatus& status) const {
   std::vector<std::uint32_t> usable_indexes;
   std::vector<std::uint32_t> same_file_system_indexes;
   for (std::uint32_t index = 0; index < directories_.size(); ++index) {
@@ -184,11 +205,11 @@ std::uint32_t FileStore::find_disk_index(const fs::path& path) const {
     if (!disk.is_usable()) continue;
     if (is_within_directory(path, disk.get_directory())) return index;
     usable_indexes.push_back(index);
-    if (disk.get_status().file_system_id() == status.st_dev) same_file_system_indexes.push_back(index);
+    if (disk.get_file_system_id() == status.file_system_id) same_file_system_indexes.push_back(index);
   }
   const auto& indexes = same_file_system_indexes.empty() ? usable_indexes : same_file_system_indexes;
   if (indexes.empty()) throw io::DiskFailedError("cannot access {}: no disk is usable", path.string());
-  return indexes[mix_bits(status.st_ino) % indexes.size()];
+  return indexes[mix_bits(status.inode) % indexes.size()];
 }
 
 }  // namespace pipesort::storage

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,7 @@
 #include "proto/control.pb.h"
 #include "storage/files/managed_directory.h"
 #include "storage/files/read_observers.h"
+#include "storage/files/root_calls.h"
 #include "storage/files/storage_context.h"
 
 namespace pipesort::storage {
@@ -28,6 +30,7 @@ class FileStore {
 
   const std::string& get_worker_name() const { return worker_name_; }
   io::DiskSet& get_disks() const { return disks_; }
+  const RootCalls& get_import_calls() const { return import_calls_; }
   ReadObservers& get_read_observers() { return read_observers_; }
 
   // Returns the complete managed files on the usable disks.
@@ -57,17 +60,19 @@ class FileStore {
 
   // Returns the usable disk whose queue serves the existing `path`, which has no symbolic links: the disk that contains
   // it, or else one on its file system. Other paths, such as those on a network file system, are spread over all disks.
-  // Throws IoError.
-  std::uint32_t find_disk_index(const std::filesystem::path& path) const;
+  // `status` is that of the file. Throws IoError if no disk is usable.
+  std::uint32_t find_disk_index(const std::filesystem::path& path, const io::FileStatus& status) const;
 
-  // Carries out `command` durably on the usable disks. A publish keeps the files that were completed after
-  // `arrival_time`, since a later job wrote them. Blocks. Throws IoError and CancelledError.
+  // Carries out `command` durably on the usable disks, or only on `disk_index`. A publish keeps the files that were
+  // completed after `arrival_time`, since a later job wrote them. Blocks. Throws IoError and CancelledError.
   void apply_command(const pb::DatasetCommand& command, Clock::time_point arrival_time = Clock::now(),
-                     const std::stop_token& stop = {});
+                     const std::stop_token& stop = {}, std::optional<std::uint32_t> disk_index = std::nullopt);
 
-  // Opens an imported replica read-only. Throws InvalidInputError if it is not below an import root, and IoError, also
-  // if it has changed.
-  std::shared_ptr<io::File> open_imported_file(const pb::ImportedFile& imported) const;
+  // Opens `replica` read-only without blocking, as ManagedDirectory::start_opening() does. For an imported file,
+  // `callback` gets InvalidInputError if it is not below an import root, and IoError, also if it has changed. Throws
+  // InvalidInputError if the disk index is out of range.
+  void start_opening(const DataFileInfo& file, const pb::Replica& replica, bool needs_checksums,
+                     std::shared_ptr<OpenReplica> result, io::DiskCallback callback) const;
 
   // Throws InvalidInputError if `disk_index` is out of range.
   ManagedDirectory& get_directory(std::uint32_t disk_index) const;
@@ -76,11 +81,10 @@ class FileStore {
   // Concatenates what `list` returns for each usable disk, and sets the disk indexes.
   template <typename Entry>
   std::vector<Entry> collect_entries(const std::function<std::vector<Entry>(ManagedDirectory&)>& list) const;
-  std::filesystem::path resolve_import_path(const std::filesystem::path& path) const;
 
   const std::string worker_name_;
   io::DiskSet& disks_;
-  std::vector<std::filesystem::path> import_roots_;
+  const RootCalls import_calls_;
   std::vector<std::unique_ptr<ManagedDirectory>> directories_;
   ReadObservers read_observers_;
 };

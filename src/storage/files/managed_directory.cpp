@@ -58,6 +58,58 @@ fs::path make_temporary_path(const fs::path& directory) {
   return directory / (format_id(generate_random_id()) + ".tmp");
 }
 
+// A device error of the open itself, as opposed to the timeout or earlier failure of its disk.
+class OpenDeviceError : public io::DiskFailedError {
+ public:
+  using DiskFailedError::DiskFailedError;
+};
+
+std::shared_ptr<io::File> open_listed_file(const fs::path& path) {
+  try {
+    return io::File::open_for_reading(path);
+  } catch (const io::ResourceLimitError&) {
+    throw;
+  } catch (const io::DiskFailedError& error) {
+    throw OpenDeviceError("{}", error.what());
+  } catch (const IoError& error) {
+    throw CorruptionError("{}", error.what());
+  }
+}
+
+// A device error that has left the disk usable belongs to the file.
+io::DiskResult classify_open_result(const io::Disk& disk, const io::DiskResult& result) {
+  try {
+    if (result.error) std::rethrow_exception(result.error);
+  } catch (const std::exception& error) {
+    if (dynamic_cast<const OpenDeviceError*>(&error) != nullptr && disk.is_usable()) {
+      return {.error = std::make_exception_ptr(CorruptionError("{}", error.what()))};
+    }
+  }
+  return result;
+}
+
+// The temporary names of a file and its checksums.
+struct CommitLinks {
+  CommitLinks(io::File& data_file, io::File& checksum_file, const fs::path& directory)
+      : data(data_file, make_temporary_path(directory)), checksums(checksum_file, make_temporary_path(directory)) {}
+
+  const io::TemporaryLink data;
+  const io::TemporaryLink checksums;
+};
+
+// Returns the directory that has to be synced, or nothing if `directory` is missing.
+std::optional<fs::path> remove_dataset_directory(const fs::path& directory) {
+  visit_entries(directory, [](const fs::path& path) {
+    if (is_service_file(path)) io::remove_file(path);
+  });
+  io::remove_file(directory / kPublishedMarker);
+  if (io::get_file_system().rmdir(directory) == 0) return directory.parent_path();
+  if (errno == ENOENT) return std::nullopt;
+  // Files that somebody else has put there keep the directory.
+  if (errno != ENOTEMPTY) io::throw_errno("delete", directory);
+  return directory;
+}
+
 }  // namespace
 
 ManagedDirectory::ManagedDirectory(io::Disk& disk) : disk_(disk) {
@@ -199,45 +251,36 @@ void ManagedDirectory::store_damage(std::uint64_t dataset_id, std::uint64_t file
   if (!has_file(dataset_id, file_id) || !disk_.is_usable()) return;
   const fs::path path = get_damage_path(dataset_id, file_id);
   try {
-    const std::optional<pb::DamagedFile> damage = damage_log_.find_file(file_id);
-    damage ? io::write_file_atomically(path, damage->SerializeAsString(), io::kPrivateFileMode) : io::remove_file(path);
+    disk_.run_call({.path = path}, [path, damage = damage_log_.find_file(file_id)] {
+      damage ? io::write_file_atomically(path, damage->SerializeAsString(), io::kPrivateFileMode)
+             : io::remove_file(path);
+    });
   } catch (const IoError& error) {
     spdlog::error("damage_not_stored error={}", quote_log_value(error.what()));
   }
 }
 
-std::shared_ptr<io::File> ManagedDirectory::open_listed_file(const fs::path& path) const {
-  try {
-    return io::File::open_for_reading(path);
-  } catch (const io::ResourceLimitError&) {
-    throw;
-  } catch (const io::DiskFailedError& error) {
-    disk_.handle_device_error(io::IoDirection::kRead, error.what());
-    if (!disk_.is_usable()) throw;
-    throw CorruptionError("{}", error.what());
-  } catch (const IoError& error) {
-    throw CorruptionError("{}", error.what());
-  }
-}
-
-std::shared_ptr<io::File> ManagedDirectory::open_data(std::uint64_t dataset_id, std::uint64_t file_id,
-                                                      std::uint64_t expected_size) const {
+void ManagedDirectory::start_opening(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t expected_size,
+                                     bool needs_checksums, std::shared_ptr<OpenReplica> result,
+                                     io::DiskCallback callback) const {
   const fs::path path = get_data_path(dataset_id, file_id);
-  {
-    const MutexLock lock(mutex_);
-    if (!has_file(dataset_id, file_id)) {
-      throw IoError("{} is missing or incomplete", path.string());
+  if (!contains_file(dataset_id, file_id)) {
+    return callback({.error = std::make_exception_ptr(IoError("{} is missing or incomplete", path.string()))});
+  }
+  auto open_files = [calls = disk_.get_call_queue(), path, checksum_path = get_checksum_path(dataset_id, file_id),
+                     expected_size, needs_checksums, result = std::move(result)] {
+    result->data = calls->adopt_file(open_listed_file(path));
+    if (const std::uint64_t size = result->data->get_status().size; size != expected_size) {
+      throw CorruptionError("{} has size={}, expected {}", path.string(), size, expected_size);
     }
-  }
-  std::shared_ptr<io::File> file = open_listed_file(path);
-  if (const std::uint64_t size = file->get_status().size; size != expected_size) {
-    throw CorruptionError("{} has size={}, expected {}", path.string(), size, expected_size);
-  }
-  return file;
-}
-
-std::shared_ptr<io::File> ManagedDirectory::open_checksums(std::uint64_t dataset_id, std::uint64_t file_id) const {
-  return open_listed_file(get_checksum_path(dataset_id, file_id));
+    if (!needs_checksums) return;
+    result->checksums = calls->adopt_file(open_listed_file(checksum_path));
+    result->checksum_file_size = result->checksums->get_status().size;
+  };
+  disk_.submit_call({.path = path, .direction = io::IoDirection::kRead}, std::move(open_files),
+                    [&disk = disk_, callback = std::move(callback)](const io::DiskResult& opening) {
+                      callback(classify_open_result(disk, opening));
+                    });
 }
 
 void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_id,
@@ -246,23 +289,29 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
   const fs::path directory = get_directory(dataset_id);
   MutexLock directory_lock(directory_mutex_);
   refuse_deleted_dataset(dataset_id);
-  io::make_directory(directory, S_IRWXU);
-  const io::TemporaryLink data_link(*data, make_temporary_path(directory));
-  const io::TemporaryLink checksum_link(*checksums, make_temporary_path(directory));
+  const auto links = disk_.run_call({.path = directory}, [calls = disk_.get_call_queue(), directory, data, checksums] {
+    io::make_directory(directory, S_IRWXU);
+    return calls->adopt_object(std::make_shared<CommitLinks>(*data, *checksums, directory), directory);
+  });
   const bool is_new_directory = !datasets_.contains(dataset_id);
   directory_lock.unlock();
 
+  const auto open_directory = [&](const fs::path& path) {
+    return disk_.open_file({.path = path, .stop = stop, .stall_policy = stall_policy}, io::File::open_directory);
+  };
   std::vector<io::DiskFuture> syncs;
   syncs.push_back(disk_.submit_sync(data, stall_policy));
   syncs.push_back(disk_.submit_sync(checksums, stall_policy));
-  if (is_new_directory)
-    syncs.push_back(disk_.submit_sync(io::File::open_directory(directory.parent_path()), stall_policy));
+  if (is_new_directory) syncs.push_back(disk_.submit_sync(open_directory(directory.parent_path()), stall_policy));
   for (const io::DiskFuture& sync : syncs) sync.wait(stop);
 
   directory_lock.lock();
   refuse_deleted_dataset(dataset_id);
-  data_link.rename_to(get_data_path(dataset_id, file_id));
-  checksum_link.rename_to(get_checksum_path(dataset_id, file_id));
+  disk_.run_call({.path = directory}, [links, data_path = get_data_path(dataset_id, file_id),
+                                       checksum_path = get_checksum_path(dataset_id, file_id)] {
+    links->data.rename_to(data_path);
+    links->checksums.rename_to(checksum_path);
+  });
   if (has_file(dataset_id, file_id)) {
     // A decision about the replaced copy must not delete this one while the directory is synced.
     const MutexLock lock(mutex_);
@@ -272,7 +321,7 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
   directory_lock.unlock();
   std::exception_ptr sync_error;
   try {
-    disk_.submit_sync(io::File::open_directory(directory), stall_policy).wait(stop);
+    disk_.submit_sync(open_directory(directory), stall_policy).wait(stop);
   } catch (const Error&) {
     sync_error = std::current_exception();
   }
@@ -299,8 +348,10 @@ void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<
   MutexLock directory_lock(directory_mutex_);
   if (!datasets_.contains(dataset_id) || datasets_.at(dataset_id).is_published) return;
   delete_files(dataset_id, decision_time, [&](std::uint64_t file_id) { return !file_ids.contains(file_id); });
-  const std::shared_ptr<io::File> marker = io::File::create(get_directory(dataset_id) / kPublishedMarker);
-  const std::shared_ptr<io::File> directory_file = io::File::open_directory(get_directory(dataset_id));
+  const std::shared_ptr<io::File> marker =
+      disk_.open_file({.path = get_directory(dataset_id) / kPublishedMarker}, io::File::create);
+  const std::shared_ptr<io::File> directory_file =
+      disk_.open_file({.path = get_directory(dataset_id)}, io::File::open_directory);
   {
     const MutexLock lock(mutex_);
     datasets_.at(dataset_id).is_published = true;
@@ -339,9 +390,10 @@ bool ManagedDirectory::has_file(std::uint64_t dataset_id, std::uint64_t file_id)
 void ManagedDirectory::remove_entries(std::uint64_t dataset_id, std::uint64_t file_id) {
   const bool is_damaged = damage_log_.has_file(file_id);
   damage_log_.remove_file(file_id);
-  io::remove_file(get_checksum_path(dataset_id, file_id));
-  io::remove_file(get_data_path(dataset_id, file_id));
-  if (is_damaged) io::remove_file(get_damage_path(dataset_id, file_id));
+  std::vector<fs::path> paths{get_checksum_path(dataset_id, file_id), get_data_path(dataset_id, file_id)};
+  if (is_damaged) paths.push_back(get_damage_path(dataset_id, file_id));
+  disk_.run_call({.path = get_directory(dataset_id), .frees_blocks = true},
+                 [paths] { std::ranges::for_each(paths, io::remove_file); });
 }
 
 void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_token& stop) {
@@ -354,16 +406,11 @@ void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_
     damage_log_.remove_dataset(dataset_id);
   }
   if (!disk_.is_usable()) return;
-  visit_entries(directory, [](const fs::path& path) {
-    if (is_service_file(path)) io::remove_file(path);
-  });
-  io::remove_file(directory / kPublishedMarker);
-  const bool is_removed = io::get_file_system().rmdir(directory) == 0;
-  if (!is_removed && errno == ENOENT) return;
-  // Files that somebody else has put there keep the directory.
-  if (!is_removed && errno != ENOTEMPTY) io::throw_errno("delete", directory);
+  const std::optional<fs::path> changed_directory = disk_.run_call(
+      {.path = directory, .frees_blocks = true}, [directory] { return remove_dataset_directory(directory); });
   directory_lock.unlock();
-  disk_.sync(io::File::open_directory(is_removed ? directory.parent_path() : directory), stop);
+  if (changed_directory)
+    disk_.sync(disk_.open_file({.path = *changed_directory, .stop = stop}, io::File::open_directory), stop);
 }
 
 void ManagedDirectory::refuse_deleted_dataset(std::uint64_t dataset_id) const {

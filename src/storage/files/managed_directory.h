@@ -15,6 +15,13 @@
 
 namespace pipesort::storage {
 
+struct OpenReplica {
+  std::shared_ptr<io::File> data;
+  // Null unless they were requested.
+  std::shared_ptr<io::File> checksums;
+  std::uint64_t checksum_file_size = 0;
+};
+
 // The managed files on one disk, below DISK/data. docs/storage-format.md describes the layout. Thread-safe.
 class ManagedDirectory {
  public:
@@ -40,11 +47,10 @@ class ManagedDirectory {
   // Returns whether the disk has the complete file, damaged or not.
   bool contains_file(std::uint64_t dataset_id, std::uint64_t file_id) const;
 
-  // These open a complete file. They throw CorruptionError if it has vanished, cannot be opened on a working disk, or
-  // does not have `expected_size` bytes, and otherwise IoError.
-  std::shared_ptr<io::File> open_data(std::uint64_t dataset_id, std::uint64_t file_id,
-                                      std::uint64_t expected_size) const;
-  std::shared_ptr<io::File> open_checksums(std::uint64_t dataset_id, std::uint64_t file_id) const;
+  // Opens a complete file without blocking, and fills `result` if `callback` gets no error. That is a CorruptionError
+  // if the file has vanished, cannot be opened on a working disk, or does not have `expected_size` bytes.
+  void start_opening(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t expected_size, bool needs_checksums,
+                     std::shared_ptr<OpenReplica> result, io::DiskCallback callback) const;
 
   // Writing a file again removes it from the log.
   DamageLog& get_damage_log() { return damage_log_; }
@@ -81,7 +87,6 @@ class ManagedDirectory {
   // Requires a known dataset.
   pb::StoredDataset describe_dataset(std::uint64_t dataset_id) const REQUIRES(mutex_);
   Dataset scan_dataset(std::uint64_t dataset_id, std::map<std::uint64_t, pb::DamagedFile>& damaged_files) const;
-  std::shared_ptr<io::File> open_listed_file(const std::filesystem::path& path) const;
   void start_storing_damage(std::uint64_t dataset_id, std::uint64_t file_id);
   // Writes or deletes the damage file, so that it equals the log's entry. Logs errors instead of throwing them.
   void store_damage(std::uint64_t dataset_id, std::uint64_t file_id) REQUIRES(directory_mutex_);
@@ -98,7 +103,8 @@ class ManagedDirectory {
   std::filesystem::path get_damage_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
 
   io::Disk& disk_;
-  // Orders changes of directory entries. It is held across system calls, and taken before mutex_.
+  // Orders changes of directory entries. It is taken before mutex_, and held while a call of the disk makes such a
+  // change. Only the failure of the disk abandons that call, and the disk returns only after it has ended.
   Mutex directory_mutex_;
   mutable Mutex mutex_;
   // Their directory entries are synced. Changed under both mutexes, so either one suffices for reading.

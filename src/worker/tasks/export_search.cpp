@@ -6,6 +6,7 @@
 
 #include "io/file.h"
 #include "io/paths.h"
+#include "storage/files/file_store.h"
 #include "worker/tasks/export_marker.h"
 
 namespace pipesort::worker {
@@ -58,16 +59,19 @@ FoundExports find_exports(const fs::path& directory, const pb::ExportTask& task)
   return found;
 }
 
-PathList resolve_export_directories(const fs::path& directory, const PathList& roots, const PathList& usable_roots) {
+PathList resolve_export_directories(const fs::path& directory, const PathList& roots, const PathList& usable_roots,
+                                    const PathResolver& resolve_path) {
   PathList directories;
   for (const fs::path& root : usable_roots) {
     // An absolute `directory` replaces the root.
-    const fs::path path = io::resolve_existing_prefix(root / directory);
-    if (!is_below_roots(path, roots)) {
+    const fs::path path = resolve_path(root / directory);
+    const auto contains_path = std::bind_front(storage::is_within_directory, path);
+    if (std::ranges::none_of(roots, contains_path)) {
       throw InvalidInputError("directory={} is not below an export root of the worker, such as {}", directory.string(),
                               root.string());
     }
-    if (is_below_roots(path, usable_roots) && std::ranges::count(directories, path) == 0) directories.push_back(path);
+    if (std::ranges::any_of(usable_roots, contains_path) && std::ranges::count(directories, path) == 0)
+      directories.push_back(path);
   }
   return directories;
 }

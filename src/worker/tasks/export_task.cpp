@@ -5,6 +5,7 @@
 #include "io/file_system.h"
 #include "io/paths.h"
 #include "storage/files/file_store.h"
+#include "storage/files/root_calls.h"
 #include "util/utf8.h"
 #include "worker/tasks/export_search.h"
 #include "worker/tasks/export_writer.h"
@@ -17,21 +18,30 @@ namespace fs = std::filesystem;
 
 // A missing root outside the disk directories may be on an unmounted disk. Creating it would fill the file system of
 // the mount point.
-bool is_root_usable(const io::DiskSet& disks, const fs::path& root) {
-  struct stat status {};
-  const bool exists = io::get_file_system().stat(root, status) == 0;
+bool is_root_usable(const io::DiskSet& disks, const storage::RootCalls& calls, const fs::path& root) {
+  const std::optional<dev_t> file_system_id = calls.run(root, [root] {
+    struct stat status {};
+    return io::get_file_system().stat(root, status) == 0 ? std::optional(status.st_dev) : std::nullopt;
+  });
   bool has_failed_disk = false;
   bool has_usable_disk = false;
   for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
     const io::Disk& disk = disks.get_disk(index);
     if (storage::is_within_directory(root, disk.get_directory())) return disk.is_usable();
-    if (disk.get_status().file_system_id() != status.st_dev) continue;
+    if (disk.get_file_system_id() != file_system_id) continue;
     (disk.is_usable() ? has_usable_disk : has_failed_disk) = true;
   }
-  return exists && (has_usable_disk || !has_failed_disk) && find_failed_disk_of_root(disks, root) == nullptr;
+  return file_system_id && (has_usable_disk || !has_failed_disk) && find_failed_disk_of_root(disks, root) == nullptr;
 }
 
-// Runs one step of an export on all directories of this worker.
+pb::DatasetTaskResult make_skip_result(const std::string& reason) {
+  pb::DatasetTaskResult result;
+  result.add_export_skip_reasons(replace_invalid_utf8(reason));
+  return result;
+}
+
+// Runs one step of an export on all directories of this worker. Its system calls run on the queues of the roots, in
+// functions that own what they use.
 class ExportStep {
  public:
   explicit ExportStep(TaskRun& run) : run_(run), task_(run.get_spec().export_()) {
@@ -42,14 +52,20 @@ class ExportStep {
     }
     PathList roots;
     for (const fs::path& root : context.export_roots) {
-      if (is_root_usable(*context.disks, root)) {
+      try {
+        if (!is_root_usable(*context.disks, calls_, root)) {
+          throw IoError("{} is missing, or lies on a failed disk", root.string());
+        }
         roots.push_back(root);
-      } else if (may_hold_directory(root)) {
-        record_skip(fmt::format("{} is missing, or lies on a failed disk", root.string()));
+      } catch (const IoError& error) {
+        if (may_hold_directory(root)) record_skip(error.what());
       }
     }
-    for (fs::path& path : resolve_export_directories(task_.directory(), context.export_roots, roots)) {
-      require_path_prefix(path / "", context.export_roots, task_.path_prefixes());
+    const auto resolve_path = [this](const fs::path& path) { return resolve_existing_prefix(path); };
+    for (fs::path& path : resolve_export_directories(task_.directory(), context.export_roots, roots, resolve_path)) {
+      calls_.run(path, [path, all_roots = calls_.share_roots(), spec = run_.share_spec()] {
+        require_path_prefix(path / "", *all_roots, spec->export_().path_prefixes());
+      });
       if (is_unexport) {
         add_exports(path);
       } else {
@@ -61,12 +77,11 @@ class ExportStep {
   void run(const std::stop_token& stop) {
     switch (task_.step()) {
       case pb::ExportTask::inspect:
-        return visit_directories([this](const ExportDirectory& directory) { run_.add_result(directory.inspect()); });
+        return visit_directories(std::mem_fn(&ExportDirectory::inspect));
       case pb::ExportTask::check:
-        return visit_directories(
-            [this](const ExportDirectory& directory) { run_.add_result(directory.list_completed_files()); });
+        return visit_directories(std::mem_fn(&ExportDirectory::list_completed_files));
       case pb::ExportTask::prepare:
-        return visit_directories([&](const ExportDirectory& directory) { directory.claim(stop); });
+        return visit_directories([stop](const ExportDirectory& directory) { directory.claim(stop); });
       case pb::ExportTask::write:
         return write_files(stop);
       case pb::ExportTask::retire:
@@ -76,15 +91,9 @@ class ExportStep {
       case pb::ExportTask::complete:
         return write_markers();
       case pb::ExportTask::revoke:
-        return clear_directories([this](const ExportDirectory& directory) {
-          directory.revoke();
-          if (!task_.inspected_export_ids().empty()) remove_empty_directory(directory);
-        });
+        return clear_directories(&ExportDirectory::revoke, /*removes_directory=*/!task_.inspected_export_ids().empty());
       case pb::ExportTask::remove:
-        return clear_directories([this](const ExportDirectory& directory) {
-          directory.remove();
-          remove_empty_directory(directory);
-        });
+        return clear_directories(&ExportDirectory::remove, /*removes_directory=*/true);
       case pb::ExportTask::discard:
         return visit_directories(std::mem_fn(&ExportDirectory::remove_backups));
       case pb::ExportTask::list:
@@ -96,31 +105,53 @@ class ExportStep {
   }
 
  private:
+  fs::path resolve_existing_prefix(const fs::path& path) const {
+    return calls_.run(path, [path] { return io::resolve_existing_prefix(path); });
+  }
+
   // An absolute directory lies below only one root.
   bool may_hold_directory(const fs::path& root) const {
     const fs::path directory = task_.directory();
-    return directory.is_relative() || is_below_roots(directory, {root}) || is_below_roots(root, {directory});
+    return directory.is_relative() || storage::is_within_directory(directory, root) ||
+           storage::is_within_directory(root, directory) ||
+           storage::is_within_directory(resolve_existing_prefix(directory), root);
   }
 
   void add_exports(const fs::path& directory) {
-    const FoundExports found = find_exports(directory, task_);
+    const FoundExports found = calls_.run(
+        directory, [directory, spec = run_.share_spec()] { return find_exports(directory, spec->export_()); });
     if (!found.errors.empty()) record_skip(found.errors.front());
     pb::DatasetTaskResult result;
     for (const fs::path& path : found.directories) {
       directories_.emplace_back(path, task_, run_.get_context().name);
       result.add_export_paths(path.lexically_relative(directory));
       if (task_.step() != pb::ExportTask::list) continue;
-      if (const std::optional<std::uint64_t> hash = directories_.back().hash_contents()) {
+      if (const std::optional<std::uint64_t> hash =
+              call_in_directory(directories_.back(), std::mem_fn(&ExportDirectory::hash_contents))) {
         (*result.mutable_held_exports())[*hash] = replace_invalid_utf8(*result.export_paths().rbegin());
       }
     }
     run_.add_result(result);
   }
 
-  void record_skip(const std::string& reason) {
-    pb::DatasetTaskResult result;
-    result.add_export_skip_reasons(replace_invalid_utf8(reason));
-    run_.add_result(result);
+  void record_skip(const std::string& reason) { run_.add_result(make_skip_result(reason)); }
+
+  template <typename Function>
+  std::invoke_result_t<Function, const ExportDirectory&> call_in_directory(const ExportDirectory& directory,
+                                                                           Function function) const {
+    // The directory refers to the spec.
+    return calls_.run(directory.get_path(),
+                      [spec = run_.share_spec(), directory, function] { return function(directory); });
+  }
+
+  // `action` returns nothing, or a part of the task's result.
+  template <typename Action>
+  void run_action(const ExportDirectory& directory, Action action) {
+    if constexpr (std::is_void_v<decltype(action(directory))>) {
+      call_in_directory(directory, action);
+    } else {
+      run_.add_result(call_in_directory(directory, action));
+    }
   }
 
   // Calls `action` for each directory. One in which a system call fails is left out, unless `is_required` holds for it.
@@ -129,7 +160,7 @@ class ExportStep {
     std::erase_if(directories_, [&](const ExportDirectory& directory) {
       std::string failure;
       try {
-        action(directory);
+        run_action(directory, action);
         return false;
       } catch (const IoError& error) {
         failure = error.what();
@@ -154,18 +185,20 @@ class ExportStep {
     if (!directory.is_retired()) throw IoError("export directory {} has missed a step", directory.get_path().string());
   }
 
-  std::vector<fs::path> list_written_paths(const ExportDirectory& directory) const {
-    std::vector<fs::path> paths(task_.written_paths().begin(), task_.written_paths().end());
+  static std::vector<fs::path> list_written_paths(const pb::ExportTask& task, const ExportDirectory& directory) {
+    std::vector<fs::path> paths(task.written_paths().begin(), task.written_paths().end());
     std::erase_if(paths, [&](const fs::path& path) { return path.parent_path() != directory.get_path(); });
     return paths;
   }
 
-  bool has_written_files(const ExportDirectory& directory) const { return !list_written_paths(directory).empty(); }
+  bool has_written_files(const ExportDirectory& directory) const {
+    return !list_written_paths(task_, directory).empty();
+  }
 
   void require_written_files() const {
     for (const fs::path path : task_.written_paths()) {
       const bool is_usable = std::ranges::count(directories_, path.parent_path(), &ExportDirectory::get_path) > 0;
-      if (!is_usable || !io::is_accessible(path)) {
+      if (!is_usable || !calls_.run(path, [path] { return io::is_accessible(path); })) {
         throw IoError("exported file {} has been lost", path.string());
       }
     }
@@ -174,9 +207,11 @@ class ExportStep {
   void write_files(const std::stop_token& stop) {
     visit_directories(require_claim);
     for (const ExportDirectory& directory : directories_) {
-      if (!directory.holds_confirmed_export()) directory.remove_files();
+      run_action(directory, [](const ExportDirectory& claimed) {
+        if (!claimed.holds_confirmed_export()) claimed.remove_files();
+      });
     }
-    write_export_files(run_, directories_, stop);
+    write_export_files(run_, calls_, directories_, stop);
   }
 
   void retire_completed_exports() {
@@ -186,8 +221,9 @@ class ExportStep {
 
   void publish_files() {
     visit_directories(require_retirement);
-    visit_directories([&](const ExportDirectory& directory) {
-      for (const fs::path& path : list_written_paths(directory)) directory.publish_file(path.filename());
+    visit_directories([spec = run_.share_spec()](const ExportDirectory& directory) {
+      for (const fs::path& path : list_written_paths(spec->export_(), directory))
+        directory.publish_file(path.filename());
       io::sync_directory(directory.get_path());
     });
     require_written_files();
@@ -201,27 +237,27 @@ class ExportStep {
 
   // Leaves later exports, those of other jobs, and foreign files. A directory has no marker yet if its worker was lost
   // in the step prepare.
-  void clear_directories(const std::function<void(const ExportDirectory&)>& clear) {
-    visit_directories([&](const ExportDirectory& directory) {
+  void clear_directories(void (ExportDirectory::*clear)() const, bool removes_directory) {
+    visit_directories([clear, removes_directory, roots = calls_.share_roots()](const ExportDirectory& directory) {
+      const fs::path& path = directory.get_path();
       try {
-        if (io::is_present(directory.get_path())) clear(directory);
+        if (!io::is_present(path)) return pb::DatasetTaskResult();
+        (directory.*clear)();
+        // This keeps a directory that is not empty.
+        if (removes_directory && std::ranges::count(*roots, path) == 0) io::get_file_system().rmdir(path);
       } catch (const SupersededError& error) {
         // The later job may fail, and leave what this step is to remove. The ledger then repeats it.
-        if (!directory.is_permanently_superseded()) record_skip(error.what());
+        if (!directory.is_permanently_superseded()) return make_skip_result(error.what());
       } catch (const RefusedError&) {
-        return;
+        // The contents are not this job's.
       }
+      return pb::DatasetTaskResult();
     });
-  }
-
-  // Keeps a directory that is not empty, or is a root.
-  void remove_empty_directory(const ExportDirectory& directory) const {
-    if (std::ranges::count(run_.get_context().export_roots, directory.get_path()) > 0) return;
-    io::get_file_system().rmdir(directory.get_path());
   }
 
   TaskRun& run_;
   const pb::ExportTask& task_;
+  const storage::RootCalls calls_{*run_.get_context().disks, run_.get_context().export_roots};
   std::vector<ExportDirectory> directories_;
 };
 

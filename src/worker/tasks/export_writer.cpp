@@ -22,6 +22,7 @@ constexpr std::uint64_t kMinPieceBytes = 4 * kMiB;
 struct Destination {
   const ExportDirectory* directory = nullptr;
   std::uint32_t disk_index = 0;
+  std::shared_ptr<io::CallQueue> calls;
   // Empty until a write fails.
   std::string failure;
 };
@@ -78,7 +79,7 @@ void write_piece(TaskRun& run, storage::PartitionReader::Options options, const 
                                                   run.get_spec().worker_addresses());
   options.first_record = piece.section->first_content_record() + piece.first_record;
   options.record_count = piece.record_count;
-  PlainFileWriter writer(context.disks->get_disk(piece.destination->disk_index), pool,
+  PlainFileWriter writer(context.disks->get_disk(piece.destination->disk_index), piece.destination->calls, pool,
                          directory.get_staging_path() / name, piece.record_count * options.record_size);
   storage::PartitionReader reader(context.storage, options, piece.section->content(), run.get_spec().worker_addresses(),
                                   stop);
@@ -119,11 +120,15 @@ void write_pieces(TaskRun& run, const DiskQueues<Piece*>& queues, const std::sto
 
 }  // namespace
 
-void write_export_files(TaskRun& run, const std::vector<ExportDirectory>& directories, const std::stop_token& stop) {
+void write_export_files(TaskRun& run, const storage::RootCalls& calls, const std::vector<ExportDirectory>& directories,
+                        const std::stop_token& stop) {
   std::vector<Destination> destinations;
   destinations.reserve(directories.size());
   for (const ExportDirectory& directory : directories) {
-    destinations.push_back({&directory, run.get_context().storage.store->find_disk_index(directory.get_path())});
+    const std::filesystem::path& path = directory.get_path();
+    const io::FileStatus status = calls.run(path, [path] { return io::File::open_directory(path)->get_status(); });
+    destinations.push_back(
+        {&directory, run.get_context().storage.store->find_disk_index(path, status), calls.get_queue(path)});
   }
   std::vector<Piece> pieces = cut_pieces(run.get_spec(), std::max<std::size_t>(destinations.size(), 1));
   std::string last_failure = "each is missing or read-only, or lies on a failed disk";

@@ -58,29 +58,25 @@ const io::Disk* find_missing_disk(const io::DiskSet& disks, const std::filesyste
   return find_failed_disk_of_root(disks, root);
 }
 
-bool is_readable_file(const std::string& path) {
+bool is_readable_file(const storage::RootCalls& calls, const std::string& path) {
   try {
-    io::read_file_range(path, /*offset=*/0, /*size=*/1);
+    calls.run(path, [path] { io::read_file_range(path, /*offset=*/0, /*size=*/1); });
     return true;
   } catch (const IoError&) {
     return false;
   }
 }
 
-pb::ListedFile describe_match(const TaskRun& run, const GlobMatch& match, const record::InputLayout& layout) {
-  const WorkerContext& context = run.get_context();
-  const pb::Replica replica = context.storage.store->describe_imported_file(match.path, layout.header_bytes);
-  require_path_prefix(replica.imported().path(), context.import_roots, run.get_spec().list().path_prefixes());
+pb::ListedFile inspect_match(const std::string& path, const pb::Replica& replica, const record::InputLayout& layout) {
   struct stat status {};
-  if (io::get_file_system().stat(match.path, status) != 0) {
-    throw InvalidInputError("cannot read path {}: {}", match.path, describe_errno());
+  if (io::get_file_system().stat(path, status) != 0) {
+    throw InvalidInputError("cannot read path {}: {}", path, describe_errno());
   }
   pb::ListedFile listed;
   *listed.mutable_file() = replica.imported();
   listed.set_disk_index(replica.disk_index());
-  if (match.path != replica.imported().path()) listed.set_matched_path(match.path);
-  listed.set_relative_path(std::filesystem::path(match.path).lexically_relative(*match.root));
-  const record::InputFile file = record::inspect_input_file(match.path, replica.imported().size(), layout);
+  if (path != replica.imported().path()) listed.set_matched_path(path);
+  const record::InputFile file = record::inspect_input_file(path, replica.imported().size(), layout);
   listed.set_record_count(file.get_record_count());
   if (!file.line_terminator.empty()) {
     pb::LineLayout& lines = *listed.mutable_file()->mutable_lines();
@@ -92,12 +88,29 @@ pb::ListedFile describe_match(const TaskRun& run, const GlobMatch& match, const 
   return listed;
 }
 
+pb::ListedFile describe_match(const TaskRun& run, const GlobMatch& match, const record::InputLayout& layout,
+                              const std::shared_ptr<ExportRecognizer>& exports) {
+  const storage::FileStore& store = *run.get_context().storage.store;
+  const storage::RootCalls& calls = store.get_import_calls();
+  const pb::Replica replica = store.describe_imported_file(match.path, layout.header_bytes);
+  pb::ListedFile listed = calls.run(
+      match.path, [path = match.path, replica, layout, exports, roots = calls.share_roots(), spec = run.share_spec()] {
+        require_path_prefix(replica.imported().path(), *roots, spec->list().path_prefixes());
+        pb::ListedFile inspected = inspect_match(path, replica, layout);
+        inspected.set_export_id(exports->find_export_id(replica.imported().path()));
+        return inspected;
+      });
+  listed.set_relative_path(std::filesystem::path(match.path).lexically_relative(*match.root));
+  return listed;
+}
+
 }  // namespace
 
 void run_list_task(TaskRun& run, const std::stop_token& stop) {
   const pb::ListTask& task = run.get_spec().list();
   const record::InputLayout layout{run.get_spec().record_size(), task.header_bytes(), task.trailer_bytes(),
                                    task.record_format()};
+  const storage::RootCalls& calls = run.get_context().storage.store->get_import_calls();
   Mutex mutex;
   const auto reserve_memory = [&](std::size_t size) { run.get_context().heap->add_bytes(size, stop); };
   pb::DatasetTaskResult result;
@@ -110,15 +123,15 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
       result.set_has_skipped_roots(true);
     };
   }
-  const auto serialize_match = [&](int glob_index, const GlobMatch& match, ExportRecognizer& exports) {
-    if (record_skip && !is_readable_file(match.path)) {
+  const auto serialize_match = [&](int glob_index, const GlobMatch& match,
+                                   const std::shared_ptr<ExportRecognizer>& exports) {
+    if (record_skip && !is_readable_file(calls, match.path)) {
       record_skip();
       return std::string();
     }
     pb::DatasetTaskResult entry;
-    pb::ListedFile& listed = *entry.add_listed_files() = describe_match(run, match, layout);
+    pb::ListedFile& listed = *entry.add_listed_files() = describe_match(run, match, layout, exports);
     listed.set_glob_index(glob_index);
-    listed.set_export_id(exports.find_export_id(listed.file().path()));
     std::string bytes = entry.SerializeAsString();
     const MutexLock lock(mutex);
     ++file_count;
@@ -132,20 +145,19 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     return bytes;
   };
   for (int index = 0; index < task.globs_size(); ++index) {
-    const std::vector<GlobMatch> matches =
-        match_glob(task.globs(index), run.get_context().import_roots, *result.mutable_skipped(), stop, reserve_memory,
-                   task.path_prefixes(), record_skip);
+    const std::vector<GlobMatch> matches = match_glob(task.globs(index), calls, *result.mutable_skipped(), stop,
+                                                      reserve_memory, task.path_prefixes(), record_skip);
     // Each thread takes consecutive matches, which lie on one disk.
     std::vector<std::string> parts(
         std::min(matches.size(), kThreadsPerDisk * run.get_context().disks->get_disk_count()));
     const auto list_part = [&](std::size_t part, const std::stop_token& thread_stop) {
-      ExportRecognizer exports;
+      const auto exports = std::make_shared<ExportRecognizer>();
       for (std::size_t rank = part * matches.size() / parts.size(); rank < (part + 1) * matches.size() / parts.size();
            ++rank) {
         throw_if_cancelled(thread_stop);
         parts[part] += serialize_match(index, matches[rank], exports);
       }
-      run.add_result(exports.get_result());
+      run.add_result(exports->get_result());
     };
     run_in_parallel(parts.size(), parts.size(), list_part, stop);
     for (std::string& part : parts) *result.mutable_serialized_listing() += std::string(std::move(part));

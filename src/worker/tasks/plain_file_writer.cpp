@@ -9,18 +9,40 @@ namespace pipesort::worker {
 
 namespace fs = std::filesystem;
 
-PlainFileWriter::PlainFileWriter(io::Disk& disk, std::shared_ptr<BufferPool> pool, fs::path path, std::uint64_t size)
-    : disk_(disk), pool_(std::move(pool)), path_(std::move(path)), file_(io::File::create(path_)) {
+namespace {
+
+// A root that hangs must not cost a failed write a second io_timeout.
+constexpr Seconds kMaxRemovalWait{1};
+
+std::shared_ptr<io::File> create_preallocated_file(const fs::path& path, std::uint64_t size) {
+  std::shared_ptr<io::File> file = io::File::create(path);
   try {
-    file_->preallocate(0, round_up(size, kIoAlignment));
+    file->preallocate(0, round_up(size, kIoAlignment));
   } catch (const IoError&) {
-    io::get_file_system().unlink(path_);
+    io::get_file_system().unlink(path);
     throw;
   }
+  return file;
 }
 
+}  // namespace
+
+PlainFileWriter::PlainFileWriter(io::Disk& disk, std::shared_ptr<io::CallQueue> calls, std::shared_ptr<BufferPool> pool,
+                                 fs::path path, std::uint64_t size)
+    : disk_(disk),
+      calls_(std::move(calls)),
+      pool_(std::move(pool)),
+      path_(std::move(path)),
+      file_(calls_->run({.path = path_}, [queue = calls_, file_path = path_, size] {
+        return queue->adopt_file(create_preallocated_file(file_path, size));
+      })) {}
+
 PlainFileWriter::~PlainFileWriter() {
-  if (!is_finished_) io::get_file_system().unlink(path_);
+  if (is_finished_) return;
+  const io::DiskFuture removal;
+  calls_->submit(
+      {.path = path_}, [path = path_] { io::remove_file(path); }, removal.make_callback());
+  removal.wait_for(kMaxRemovalWait, /*stop=*/{});
 }
 
 void PlainFileWriter::append(Bytes bytes, const std::stop_token& stop) {
@@ -54,10 +76,13 @@ void PlainFileWriter::submit_buffer(const std::stop_token& stop) {
 void PlainFileWriter::finish(const std::stop_token& stop) {
   if (buffer_) submit_buffer(stop);
   for (const io::DiskFuture& write : writes_) write.wait(stop);
-  file_->truncate(submitted_bytes_);
-  // Consumers in the worker's group may read the file.
-  if (io::get_file_system().chmod(path_, io::kPrivateFileMode | S_IRGRP) != 0)
-    io::throw_errno("set the mode of", path_);
+  calls_->run({.path = path_}, [file = file_, size = submitted_bytes_] {
+    file->truncate(size);
+    // Consumers in the worker's group may read the file.
+    if (io::get_file_system().chmod(file->get_path(), io::kPrivateFileMode | S_IRGRP) != 0) {
+      io::throw_errno("set the mode of", file->get_path());
+    }
+  });
   disk_.sync(file_, stop);
   is_finished_ = true;
 }

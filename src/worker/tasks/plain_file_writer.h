@@ -13,8 +13,9 @@ namespace pipesort::worker {
 // Methods throw IoError and CancelledError. Not thread-safe.
 class PlainFileWriter {
  public:
-  // `pool` bounds the bytes in flight. `size` is the final size.
-  PlainFileWriter(io::Disk& disk, std::shared_ptr<BufferPool> pool, std::filesystem::path path, std::uint64_t size);
+  // `calls` is the queue of the file's root. `pool` bounds the bytes in flight. `size` is the final size.
+  PlainFileWriter(io::Disk& disk, std::shared_ptr<io::CallQueue> calls, std::shared_ptr<BufferPool> pool,
+                  std::filesystem::path path, std::uint64_t size);
   PlainFileWriter(const PlainFileWriter&) = delete;
   PlainFileWriter& operator=(const PlainFileWriter&) = delete;
   ~PlainFileWriter();
@@ -29,6 +30,7 @@ class PlainFileWriter {
   void submit_buffer(const std::stop_token& stop);
 
   io::Disk& disk_;
+  const std::shared_ptr<io::CallQueue> calls_;
   const std::shared_ptr<BufferPool> pool_;
   const std::filesystem::path path_;
   const std::shared_ptr<io::File> file_;

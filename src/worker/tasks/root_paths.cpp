@@ -50,13 +50,23 @@ const fs::path* find_containing_root(const fs::path& resolved_path, const PathLi
   return root == roots.end() ? nullptr : &*root;
 }
 
+// Returns whether `path` is a root or an ancestor of one, and so a directory whose path has no symbolic links.
+bool leads_to_root(const fs::path& path, const PathList& roots) {
+  return std::ranges::any_of(roots, [&](const fs::path& root) { return storage::is_within_directory(root, path); });
+}
+
+// Resolves the symbolic links of a path on its way to a root. It does not access a root, which may hang.
+fs::path resolve_outside_path(const fs::path& path, const PathList& roots) {
+  return leads_to_root(path, roots) ? path : io::get_file_system().weakly_canonical(path).value_or(path);
+}
+
 // Resolves the symbolic links of an absolute prefix up to the root that it enters. A client can create those below it.
 std::string resolve_path_prefix(const fs::path& prefix, const PathList& roots) {
   fs::path path;
   for (const fs::path& component : prefix.parent_path()) {
     const bool is_in_root = find_containing_root(path, roots) != nullptr;
     path /= component;
-    if (!is_in_root) path = io::get_file_system().weakly_canonical(path).value_or(path);
+    if (!is_in_root) path = resolve_outside_path(path, roots);
   }
   return path / prefix.filename();
 }
@@ -65,46 +75,72 @@ bool starts_with_root(Components pattern, Components root) {
   return pattern.size() >= root.size() && std::ranges::equal(pattern.first(root.size()), root, is_match);
 }
 
-class GlobWalker {
+// Forwards to a MemoryCallback until it is disconnected, because an abandoned walk outlives its task. Thread-safe.
+class MemoryRelay {
  public:
-  GlobWalker(const std::string& glob, const PathList& roots, pb::SkippedPaths& skipped, std::stop_token stop,
-             const MemoryCallback& reserve_memory, const PathPrefixes& prefixes,
-             const std::function<void()>& on_unusable_root)
-      : glob_(glob),
-        roots_(roots),
-        skipped_(skipped),
-        stop_(std::move(stop)),
-        reserve_memory_(reserve_memory),
-        prefixes_(prefixes),
-        on_unusable_root_(on_unusable_root) {}
+  explicit MemoryRelay(MemoryCallback callback) : callback_(std::move(callback)) {}
 
-  void walk_root(const fs::path& root, Components pattern) { walk_path(root, root, pattern); }
+  void reserve_memory(std::size_t size) {
+    const MutexLock lock(mutex_);
+    if (!callback_) throw CancelledError("the listing has been abandoned");
+    callback_(size);
+  }
 
-  // `path` is `root`, or lies below it.
-  void walk_path(const fs::path& root, const fs::path& path, Components pattern) {
+  void disconnect() {
+    const MutexLock lock(mutex_);
+    callback_ = nullptr;
+  }
+
+ private:
+  Mutex mutex_;
+  MemoryCallback callback_ GUARDED_BY(mutex_);
+};
+
+struct GlobRequest {
+  std::string glob;
+  PathList roots;
+  PathPrefixes prefixes;
+  std::stop_token stop;
+};
+
+// Walks below one root, as a call of that root's queue.
+class RootWalker {
+ public:
+  struct Result {
+    std::vector<std::string> paths;
+    pb::SkippedPaths skipped;
+    // An IoError that has ended the walk.
+    std::exception_ptr error;
+  };
+
+  RootWalker(GlobRequest request, fs::path root, std::shared_ptr<MemoryRelay> memory, std::size_t max_match_count)
+      : request_(std::move(request)),
+        root_(std::move(root)),
+        memory_(std::move(memory)),
+        max_match_count_(max_match_count) {}
+
+  // `path` is the root, or lies below it. Call it once.
+  Result walk_path(const fs::path& path, Components pattern) {
     try {
       // A root that has disappeared may be an unmounted disk, whose files would be left out silently.
-      if (io::get_file_type(root) != S_IFDIR) {
+      if (io::get_file_type(root_) != S_IFDIR) {
         throw IoError(
             "import root {} is not a directory; mount its disk, or remove it from import_roots to import without its "
             "files",
-            root.string());
+            root_.string());
       }
-      root_ = &root;
-      if (path != root) require_permission(path);
+      if (path != root_) require_permission(path);
       visit(path, pattern, 0);
     } catch (const IoError&) {
-      if (!on_unusable_root_) throw;
-      on_unusable_root_();
+      result_.error = std::current_exception();
     }
+    return std::move(result_);
   }
-
-  std::vector<GlobMatch> take_matches() { return std::move(matches_); }
 
  private:
   // NOLINTNEXTLINE(misc-no-recursion): the depth is bounded by kMaxDirectoryDepth.
   void visit(const fs::path& path, Components pattern, std::size_t depth) {
-    throw_if_cancelled(stop_);
+    throw_if_cancelled(request_.stop);
     const mode_t type = get_type(path);
     if (type == 0) return;
     if (type != S_IFDIR) {
@@ -116,11 +152,11 @@ class GlobWalker {
     }
     const bool is_literal = !pattern.empty() && !has_wildcard(pattern.front());
     // The writer of a directory also writes its subdirectories. Those of a root have unrelated writers.
-    if (path != *root_ || !is_literal || pattern.size() == 1) storage::reject_unfinished_directory(path);
+    if (path != root_ || !is_literal || pattern.size() == 1) storage::reject_unfinished_directory(path);
     if (is_literal) return visit(path / pattern.front(), pattern.subspan(1), depth + 1);
     for (const std::string& name : list_names(path, pattern)) {
       if (storage::is_skipped_name(name)) {
-        storage::add_skipped_path(skipped_, path / name);
+        storage::add_skipped_path(result_.skipped, path / name);
       } else {
         visit(path / name, pattern.subspan(pattern.empty() ? 0 : 1), depth + 1);
       }
@@ -131,7 +167,7 @@ class GlobWalker {
   mode_t get_type(const fs::path& path) const {
     const mode_t entry_type = io::get_entry_type(path);
     if (entry_type != S_IFLNK) return entry_type;
-    if (!is_below_roots(path, roots_) || !io::is_present(path)) {
+    if (!is_below_roots(path, request_.roots) || !io::is_present(path)) {
       throw InvalidInputError("path {:?} is a symbolic link whose target is missing or outside the import roots",
                               path.string());
     }
@@ -140,8 +176,8 @@ class GlobWalker {
   }
 
   void require_permission(const fs::path& resolved_path) const {
-    require_path_prefix(io::get_file_type(resolved_path) == S_IFDIR ? resolved_path / "" : resolved_path, roots_,
-                        prefixes_);
+    require_path_prefix(io::get_file_type(resolved_path) == S_IFDIR ? resolved_path / "" : resolved_path,
+                        request_.roots, request_.prefixes);
   }
 
   // Returns a list instead of an iterator, so that the walk holds one descriptor at a time.
@@ -149,7 +185,7 @@ class GlobWalker {
     std::vector<std::string> names;
     const auto add_name = [&](std::string name) {
       if (!pattern.empty() && !is_match(pattern.front(), name)) return;
-      reserve_memory_(name.size() + kEntryOverheadBytes);
+      memory_->reserve_memory(name.size() + kEntryOverheadBytes);
       names.push_back(std::move(name));
     };
     if (io::get_file_system().scandir(directory, add_name) != 0) io::throw_errno("list", directory);
@@ -158,27 +194,66 @@ class GlobWalker {
 
   void add_match(const fs::path& path, mode_t type) {
     if (type != S_IFREG) throw InvalidInputError("path {:?} is not a regular file", path.string());
-    storage::reject_unfinished_file(path, glob_);
+    storage::reject_unfinished_file(path, request_.glob);
     for (const std::string& text : {path.string(), io::resolve_path(path).string()}) {
       if (replace_invalid_utf8(text) != text) {
         throw InvalidInputError("path {:?} is not valid UTF-8; rename the file", text);
       }
     }
-    if (matches_.size() == kMaxMatchCount) {
+    if (result_.paths.size() == max_match_count_) {
       throw InvalidInputError("the pattern matches more than max_file_count={} files on one worker", kMaxMatchCount);
     }
-    reserve_memory_(path.native().size() + kEntryOverheadBytes);
-    matches_.push_back({path, root_});
+    memory_->reserve_memory(path.native().size() + kEntryOverheadBytes);
+    result_.paths.push_back(path);
   }
 
-  const std::string& glob_;
-  const PathList& roots_;
+  const GlobRequest request_;
+  const fs::path root_;
+  const std::shared_ptr<MemoryRelay> memory_;
+  const std::size_t max_match_count_;
+  Result result_;
+};
+
+class GlobWalker {
+ public:
+  GlobWalker(GlobRequest request, const storage::RootCalls& calls, pb::SkippedPaths& skipped,
+             const MemoryCallback& reserve_memory, const std::function<void()>& on_unusable_root)
+      : request_(std::move(request)),
+        calls_(calls),
+        skipped_(skipped),
+        memory_(std::make_shared<MemoryRelay>(reserve_memory)),
+        on_unusable_root_(on_unusable_root) {}
+  GlobWalker(const GlobWalker&) = delete;
+  GlobWalker& operator=(const GlobWalker&) = delete;
+  ~GlobWalker() { memory_->disconnect(); }
+
+  void walk_root(const fs::path& root, Components pattern) { walk_path(root, root, pattern); }
+
+  // `path` is `root`, or lies below it.
+  void walk_path(const fs::path& root, const fs::path& path, Components pattern) {
+    try {
+      const auto walker = std::make_shared<RootWalker>(request_, root, memory_, kMaxMatchCount - matches_.size());
+      RootWalker::Result result =
+          calls_.run(root, [walker, path, components = std::vector(pattern.begin(), pattern.end())] {
+            return walker->walk_path(path, components);
+          });
+      for (std::string& match : result.paths) matches_.push_back({std::move(match), &root});
+      storage::merge_skipped_paths(skipped_, result.skipped, "");
+      if (result.error) std::rethrow_exception(result.error);
+    } catch (const IoError&) {
+      if (!on_unusable_root_) throw;
+      on_unusable_root_();
+    }
+  }
+
+  std::vector<GlobMatch> take_matches() { return std::move(matches_); }
+
+ private:
+  const GlobRequest request_;
+  const storage::RootCalls& calls_;
   pb::SkippedPaths& skipped_;
-  const std::stop_token stop_;
-  const MemoryCallback& reserve_memory_;
-  const PathPrefixes& prefixes_;
+  const std::shared_ptr<MemoryRelay> memory_;
   const std::function<void()>& on_unusable_root_;
-  const fs::path* root_ = nullptr;
   std::vector<GlobMatch> matches_;
 };
 
@@ -189,8 +264,9 @@ void walk_linked_roots(GlobWalker& walker, Components pattern, const PathList& r
   for (std::size_t index = 0; index < pattern.size(); ++index) {
     std::set<std::string> next_paths;
     const auto add_path = [&](const fs::path& path) {
-      const fs::path resolved = io::get_file_system().weakly_canonical(path).value_or(path);
-      if (find_containing_root(resolved, roots) == nullptr && io::probe_file_type(resolved) == S_IFREG) return;
+      const fs::path resolved = resolve_outside_path(path, roots);
+      const bool is_outside = find_containing_root(resolved, roots) == nullptr && !leads_to_root(resolved, roots);
+      if (is_outside && io::probe_file_type(resolved) == S_IFREG) return;
       next_paths.insert(resolved);
       if (next_paths.size() <= kMaxOutsidePathCount) return;
       throw InvalidInputError("the pattern matches more than max_path_count={} paths outside the import roots",
@@ -249,10 +325,12 @@ void require_path_prefix(const fs::path& resolved_path, const PathList& roots, c
                      resolved_path.string(), fmt::join(prefixes, ", "));
 }
 
-std::vector<GlobMatch> match_glob(const std::string& pattern, const PathList& roots, pb::SkippedPaths& skipped,
-                                  const std::stop_token& stop, const MemoryCallback& reserve_memory,
-                                  const PathPrefixes& prefixes, const std::function<void()>& on_unusable_root) {
-  GlobWalker walker(pattern, roots, skipped, stop, reserve_memory, prefixes, on_unusable_root);
+std::vector<GlobMatch> match_glob(const std::string& pattern, const storage::RootCalls& calls,
+                                  pb::SkippedPaths& skipped, const std::stop_token& stop,
+                                  const MemoryCallback& reserve_memory, const PathPrefixes& prefixes,
+                                  const std::function<void()>& on_unusable_root) {
+  const PathList& roots = calls.get_roots();
+  GlobWalker walker({pattern, roots, prefixes, stop}, calls, skipped, reserve_memory, on_unusable_root);
   try {
     walk_roots(walker, pattern, roots);
   } catch (const IoError& error) {

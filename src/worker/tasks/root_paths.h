@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "proto/dataset.pb.h"
+#include "storage/files/root_calls.h"
 
 // Resolves users' paths and patterns below a worker's import and export roots. Roots must be absolute and free of
 // symbolic links. All functions are thread-safe.
@@ -38,15 +39,15 @@ bool is_below_roots(const std::filesystem::path& path, const PathList& roots);
 void require_path_prefix(const std::filesystem::path& resolved_path, const PathList& roots,
                          const PathPrefixes& prefixes);
 
-// Returns the regular files that `pattern` matches below `roots`, in natural order of their paths. A relative pattern
-// is matched below each root; an absolute one matches nothing outside the roots. Components may use *, ? and [...], and
-// a directory stands for all files below it. Wildcards and directories skip names that start with '_' or '.', and add
-// them to `skipped`. Throws InvalidInputError for a match that cannot be read, is unfinished, is neither file nor
-// directory, leaves the roots through a symbolic link or is not UTF-8, and above kMaxMatchCount matches. Throws
-// CancelledError, and RefusedError for a symbolic link that leaves `prefixes`. If `on_unusable_root` is set, a root
-// that is missing or cannot be read causes a call of it instead of an error.
+// Returns the regular files that `pattern` matches below the roots of `calls`, in natural order of their paths. A
+// relative pattern is matched below each root; an absolute one matches nothing outside the roots. Components may use *,
+// ? and [...], and a directory stands for all files below it. Wildcards and directories skip names that start with '_'
+// or '.', and add them to `skipped`. Throws InvalidInputError for a match that cannot be read, is unfinished, is
+// neither file nor directory, leaves the roots through a symbolic link or is not UTF-8, and above kMaxMatchCount
+// matches. Throws CancelledError, and RefusedError for a symbolic link that leaves `prefixes`. If `on_unusable_root` is
+// set, a root that is missing or cannot be read causes a call of it instead of an error.
 std::vector<GlobMatch> match_glob(
-    const std::string& pattern, const PathList& roots, pb::SkippedPaths& skipped, const std::stop_token& stop,
+    const std::string& pattern, const storage::RootCalls& calls, pb::SkippedPaths& skipped, const std::stop_token& stop,
     const MemoryCallback& reserve_memory = [](std::size_t) {}, const PathPrefixes& prefixes = {},
     const std::function<void()>& on_unusable_root = {});
 

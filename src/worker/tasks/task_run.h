@@ -15,10 +15,13 @@ namespace pipesort::worker {
 // The inputs, progress and result of one dataset task. Thread-safe.
 class TaskRun {
  public:
-  TaskRun(WorkerContext context, pb::DatasetTaskSpec spec) : context_(std::move(context)), spec_(std::move(spec)) {}
+  TaskRun(WorkerContext context, pb::DatasetTaskSpec spec)
+      : context_(std::move(context)), shared_spec_(std::make_shared<pb::DatasetTaskSpec>(std::move(spec))) {}
 
   const WorkerContext& get_context() const { return context_; }
   const pb::DatasetTaskSpec& get_spec() const { return spec_; }
+  // For a call that may outlive the task.
+  const std::shared_ptr<const pb::DatasetTaskSpec>& share_spec() const { return shared_spec_; }
 
   storage::DataFileInfo get_file_info(std::uint64_t file_id, std::uint64_t record_count) const {
     return {spec_.dataset_id(), file_id, spec_.record_size(), record_count};
@@ -43,7 +46,8 @@ class TaskRun {
 
  private:
   const WorkerContext context_;
-  const pb::DatasetTaskSpec spec_;
+  const std::shared_ptr<const pb::DatasetTaskSpec> shared_spec_;
+  const pb::DatasetTaskSpec& spec_ = *shared_spec_;
   std::atomic<std::uint64_t> processed_bytes_ = 0;
   mutable Mutex mutex_;
   pb::DatasetTaskResult result_ GUARDED_BY(mutex_);

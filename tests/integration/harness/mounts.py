@@ -35,7 +35,7 @@ def mount_cluster(cluster, directory, *arguments):
 def mount_bindfs(backing_directory, mount_point):
     """Yields the Popen of the daemon. While it is paused, the file system hangs, as NFS does without its server."""
     mount_point.mkdir(exist_ok=True)
-    options = ["-f", "--no-allow-other", "-o", "attr_timeout=0,entry_timeout=0"]
+    options = ["-f", "--no-allow-other", "-o", "nonempty,attr_timeout=0,entry_timeout=0"]
     daemon = subprocess.Popen(["bindfs", *options, backing_directory, mount_point], stderr=subprocess.PIPE)
     wait_until(lambda: daemon.poll() is not None or mount_point.is_mount(), f"{mount_point} is mounted")
     if daemon.returncode is not None:

@@ -77,7 +77,9 @@ class RepeatedWriteTest : public StorageTest {
     request.mutable_write()->set_dataset_id(kDatasetId);
     request.mutable_write()->set_file_id(1);
     net::RpcClient(server->transport)
-        .call({.address = addresses.at("server"), .method_id = method_id, .body = request.SerializeAsString(),
+        .call({.address = addresses.at("server"),
+               .method_id = method_id,
+               .body = request.SerializeAsString(),
                .payload = std::make_shared<Buffer>(std::move(payload))});
   }
 

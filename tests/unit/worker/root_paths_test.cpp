@@ -33,7 +33,9 @@ class MatchGlobTest : public testing::Test {
   std::vector<std::string> match(const std::string& pattern) const {
     std::vector<std::string> paths;
     pb::SkippedPaths skipped;
-    for (const GlobMatch& entry : match_glob(pattern, roots_, skipped, {})) {
+    io::DiskSet disks({{base_}});
+    const storage::RootCalls calls(disks, roots_);
+    for (const GlobMatch& entry : match_glob(pattern, calls, skipped, {})) {
       paths.push_back(std::filesystem::path(entry.path).lexically_relative(base_));
     }
     return paths;

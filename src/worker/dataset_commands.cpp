@@ -1,0 +1,75 @@
+#include "worker/dataset_commands.h"
+
+#include <algorithm>
+
+#include "util/logging.h"
+#include "util/random_id.h"
+
+namespace pipesort::worker {
+
+DatasetCommands::DatasetCommands(storage::FileStore& store, storage::PeerService& peer_service,
+                                 std::function<void(std::uint64_t)> on_settled)
+    : store_(store), peer_service_(peer_service), on_settled_(std::move(on_settled)) {
+  while (disk_threads_.size() < store.get_disks().get_disk_count()) disk_threads_.emplace_back(1);
+}
+
+void DatasetCommands::submit_command(const pb::DatasetCommand& command) {
+  // This call is one of its parts, so that it is not settled before all disks have it.
+  const auto pending = std::make_shared<PendingCommand>(PendingCommand{command, Clock::now(), /*awaited_count=*/1});
+  MutexLock lock(mutex_);
+  const bool is_published = has_pending_publication(command.dataset_id()) || store_.is_published(command.dataset_id());
+  pending_commands_.push_back(pending);
+  // Writes to a published dataset may belong to a repair, which a repeated publication must not disturb.
+  if (command.action() != pb::DatasetCommand::publish || !is_published)
+    peer_service_.abort_writes(command.dataset_id());
+  const bool changes_disks = command.action() != pb::DatasetCommand::abandon || !is_published;
+  for (std::uint32_t index = 0; changes_disks && index < disk_threads_.size(); ++index) {
+    // The thread of a failed disk may hang in an attempt to attach it. Its inventory is sent when it returns.
+    const bool is_awaited = store_.get_disks().get_disk(index).is_usable();
+    if (is_awaited) ++pending->awaited_count;
+    post_to_disk(index, [this, pending, index, is_awaited](const std::stop_token& stop) {
+      const bool has_succeeded = !stop.stop_requested() && apply_to_disk(*pending, index, stop);
+      if (is_awaited) finish_part(*pending, has_succeeded);
+    });
+  }
+  lock.unlock();
+  finish_part(*pending, /*has_succeeded=*/true);
+}
+
+bool DatasetCommands::has_pending_publication(std::uint64_t dataset_id) const {
+  return std::ranges::any_of(pending_commands_, [&](const std::shared_ptr<PendingCommand>& pending) {
+    return pending->message.dataset_id() == dataset_id && pending->message.action() == pb::DatasetCommand::publish;
+  });
+}
+
+bool DatasetCommands::apply_to_disk(const PendingCommand& command, std::uint32_t disk_index,
+                                    const std::stop_token& stop) {
+  try {
+    store_.apply_command(command.message, command.arrival_time, stop, disk_index);
+    return true;
+  } catch (const Error& error) {
+    spdlog::error("dataset_command_failed action={} dataset_id={} error={}",
+                  pb::DatasetCommand::Action_Name(command.message.action()), format_id(command.message.dataset_id()),
+                  quote_log_value(error.what()));
+    return false;
+  }
+}
+
+void DatasetCommands::finish_part(PendingCommand& command, bool has_succeeded) {
+  const MutexLock lock(mutex_);
+  --command.awaited_count;
+  command.has_failed |= !has_succeeded;
+  for (; !pending_commands_.empty() && pending_commands_.front()->awaited_count == 0; pending_commands_.pop_front()) {
+    if (pending_commands_.front()->has_failed) continue;
+    const pb::DatasetCommand& applied = pending_commands_.front()->message;
+    // A write that arrived before its disk refused the dataset has opened a file again.
+    if (applied.action() != pb::DatasetCommand::publish && applied.action() != pb::DatasetCommand::discard) {
+      peer_service_.abort_writes(applied.dataset_id());
+    }
+    spdlog::info("dataset_command_applied action={} dataset_id={}", pb::DatasetCommand::Action_Name(applied.action()),
+                 format_id(applied.dataset_id()));
+    on_settled_(applied.dataset_id());
+  }
+}
+
+}  // namespace pipesort::worker

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "storage/peer_service.h"
+#include "util/concurrency/thread_pool.h"
+
+namespace pipesort::worker {
+
+// Applies the coordinator's commands for datasets. Each disk applies them in order on a thread of its own, so that one
+// that hangs does not keep the others from freeing space. Thread-safe.
+class DatasetCommands {
+ public:
+  // `on_settled` gets the dataset ID of each command that all usable disks have applied, in the order of the commands.
+  // One that fails is not settled, so the coordinator repeats it after the next registration.
+  DatasetCommands(storage::FileStore& store, storage::PeerService& peer_service,
+                  std::function<void(std::uint64_t dataset_id)> on_settled);
+
+  // Does not block.
+  void submit_command(const pb::DatasetCommand& command);
+
+  // Runs `function` between two commands of the disk.
+  void post_to_disk(std::size_t disk_index, ThreadPool::Function function) {
+    disk_threads_[disk_index].post(std::move(function));
+  }
+
+ private:
+  struct PendingCommand {
+    const pb::DatasetCommand message;
+    const Clock::time_point arrival_time;
+    // Guarded by mutex_.
+    std::size_t awaited_count = 0;
+    bool has_failed = false;
+  };
+
+  bool has_pending_publication(std::uint64_t dataset_id) const REQUIRES(mutex_);
+  // Returns false after an error.
+  bool apply_to_disk(const PendingCommand& command, std::uint32_t disk_index, const std::stop_token& stop);
+  void finish_part(PendingCommand& command, bool has_succeeded);
+
+  storage::FileStore& store_;
+  storage::PeerService& peer_service_;
+  const std::function<void(std::uint64_t)> on_settled_;
+  Mutex mutex_;
+  std::deque<std::shared_ptr<PendingCommand>> pending_commands_ GUARDED_BY(mutex_);
+  std::deque<ThreadPool> disk_threads_;
+};
+
+}  // namespace pipesort::worker
