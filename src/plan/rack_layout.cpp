@@ -13,9 +13,8 @@ namespace pipesort::plan {
 namespace {
 
 constexpr double kMinLocalNodeFraction = 7.0 / 8;
-// Parity inside the racks has to be encoded again later, so it must gain something.
+// Groups inside the racks are narrower, and take more space, so they must gain this much.
 constexpr double kMaxLocalTimeFraction = 0.99;
-// Until then the output does not survive the loss of a rack, which a smaller gain does not justify.
 constexpr double kMinLocalGainSeconds = 3;
 
 // Node counts by rack and failure domain.
@@ -93,7 +92,8 @@ double estimate_parity_fraction(std::span<const NodeLocation> nodes, RackPolicy 
 std::optional<SortShape> choose_rack_local_parity(std::span<const pb::NodeHardware> nodes,
                                                   std::span<const NodeLocation> locations, const SortShape& shape,
                                                   const SortScenario& scenario) {
-  if (!shape.has_output_parity || !can_stay_in_racks(locations)) return std::nullopt;
+  if (!shape.has_output_parity || can_spread_over_racks(locations) || !can_stay_in_racks(locations))
+    return std::nullopt;
   SortShape local_shape = shape;
   local_shape.is_protection_inside_racks = true;
   local_shape.output_parity_fraction = estimate_parity_fraction(locations, RackPolicy::kLocal);

@@ -39,8 +39,8 @@ pb::ParityPlan locate_parity_members(std::span<const NodeLocation> nodes, RackPo
 // Returns the parity bytes per data byte on the node that stores the most, if all have equal data.
 double estimate_parity_fraction(std::span<const NodeLocation> nodes, RackPolicy policy);
 
-// Returns `shape` with the output's parity inside the racks, if the uplinks would otherwise delay the sort. Throws as
-// plan_sort() does.
+// Returns `shape` with the output's parity inside the racks, if the uplinks would otherwise delay the sort, and no
+// parity on these nodes could survive the loss of a rack. Throws as plan_sort() does.
 std::optional<SortShape> choose_rack_local_parity(std::span<const pb::NodeHardware> nodes,
                                                   std::span<const NodeLocation> locations, const SortShape& shape,
                                                   const SortScenario& scenario);

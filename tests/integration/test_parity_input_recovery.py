@@ -3,7 +3,6 @@
 import pytest
 from harness.records import assert_same_records, make_records_with_ties, sort_records
 from harness.sort_passes import SECOND_PASS, wait_for_passes
-from harness.waiting import wait_until
 
 RECORDS = make_records_with_ties(600_000)
 SORTED_RECORDS = sort_records(RECORDS)
@@ -46,17 +45,13 @@ def finish_sort(cluster, recovery_round_count=1):
 
 
 @pytest.mark.core
-def test_loss_in_the_second_pass_keeps_the_output_and_repair_restores_the_parity(cluster):
+def test_loss_in_the_second_pass_keeps_the_output_and_restores_its_parity(cluster):
     start_sort(cluster, SECOND_PASS)
     cluster.kill("worker", 1)
     wait_for_rebuilding_rounds(cluster, 1)
     counters = finish_sort(cluster)
-    assert counters["bytes_shared"] > 0 and counters["parity_reduced"] == 1
-    assert b"survives only one lost domain until repair" in cluster.run("wait", JOB_ID).stdout
-
-    wait_until(lambda: cluster.list_datasets()["output"]["tolerated_loss_count"] == 2, "the output is repaired")
-    repairs = [job["request"]["repair"] for job in cluster.run_json("jobs")["jobs"] if "repair" in job["request"]]
-    assert ["output"] in [repair["datasets"] for repair in repairs]
+    assert counters["bytes_shared"] > 0 and counters["parity_encoded"] > 0 and "parity_reduced" not in counters
+    assert cluster.list_datasets()["output"]["tolerated_loss_count"] == 2
 
 
 def test_shares_of_a_second_lost_member_are_divided_again_under_a_new_leader(cluster):

@@ -100,24 +100,34 @@ def test_measurement_against_a_paused_peer_ends_before_its_failure_timeout(start
     assert cluster.list_nodes()["worker-2"]["hardware"]["link_bytes_per_second"] > 0
 
 
-def test_slow_uplinks_keep_parity_in_the_racks_until_a_background_repair(start_cluster):
-    cluster = start_racks(start_cluster, nodes=40, uplink_bandwidth="600kB/s")
-    cluster.run("generate", "input", "--records", 200_000, "--replicas", 1)
+def test_slow_uplinks_keep_parity_in_racks_that_are_too_few_to_survive_one(start_cluster):
+    cluster = start_racks(start_cluster, nodes=20, racks=4, uplink_bandwidth="600kB/s")
+    cluster.run("generate", "input", "--records", 120_000, "--replicas", 1)
     for prediction in (cluster.run_json("sort", "input", "output", "--dry-run"), cluster.run_json("plan", "input")):
         assert prediction["is_rack_local"] and prediction["bottleneck"] == "uplink"
-    assert not cluster.run_json("sort", "input", "input", "--replace", "--dry-run")["is_rack_local"]
-    cluster.run("generate", "small", "--records", 20_000, "--replicas", 1)
+    cluster.run("generate", "small", "--records", 10_000, "--replicas", 1)
     assert not cluster.run_json("sort", "small", "output", "--parity", "--dry-run")["is_rack_local"]
     status = cluster.run_json("sort", "input", "output", timeout_seconds=WAIT_TIMEOUT_SECONDS)
     assert "parity_inside_racks" in status["counters"]
-    assert "member_evicted" not in status["counters"]
+    assert cluster.list_datasets()["output"]["tolerated_loss_count"] == 2
+
+
+def test_output_behind_slow_uplinks_survives_a_rack_when_the_sort_succeeds(start_cluster):
+    cluster = start_racks(start_cluster, nodes=40, uplink_bandwidth="600kB/s")
+    cluster.run("generate", "input", "--records", 200_000, "--replicas", 1)
+    cluster.run("generate", "output", "--records", 100, "--parity")
+    for arguments in (["sort", "input", "other", "--dry-run"], ["plan", "input"]):
+        prediction = cluster.run_json(*arguments)
+        assert not prediction["is_rack_local"] and prediction["bottleneck"] == "uplink"
+    status = cluster.run_json("sort", "input", "output", "--replace", timeout_seconds=WAIT_TIMEOUT_SECONDS)
+    assert survives_rack_loss(cluster, "output")
+    assert not {"parity_inside_racks", "member_evicted"} & set(status["counters"])
     assert max(sample["uplink"] for sample in status["utilization"]) > 0
     assert cluster.list_datasets()["output"]["tolerated_loss_count"] == 2
 
     for rack_index in range(RACK_COUNT):
         throttle_uplink(cluster, rack_index, "0B/s")
     expected_records = sort_records(cluster.get_bytes("input"))
-    wait_until(lambda: survives_rack_loss(cluster, "output"), "the output is encoded across racks")
     assert not survives_rack_loss(cluster, "input")
     destroy_rack(cluster)
     assert_same_records(cluster.get_bytes("output"), expected_records)
@@ -167,19 +177,42 @@ def test_sort_survives_the_loss_of_a_rack(start_cluster, first_phase):
     assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
 
 
-def test_sort_with_parity_inside_the_racks_survives_the_loss_of_a_rack(start_cluster):
-    cluster = start_racks(start_cluster, nodes=40, uplink_bandwidth="1MB/s")
-    cluster.run("generate", "input", "--records", 400_000, "--parity")
+@pytest.mark.parametrize("rack_count, protection", [(RACK_COUNT, "--parity"), (4, "--replicas=2")])
+def test_sort_behind_slow_uplinks_survives_the_loss_of_a_rack(start_cluster, rack_count, protection):
+    cluster = start_racks(start_cluster, nodes=5 * rack_count, racks=rack_count, uplink_bandwidth="1MB/s")
+    cluster.run("generate", "input", "--records", 50_000 * rack_count, protection)
     expected_records = sort_records(cluster.get_bytes("input"))
     throttle_links(cluster, "400kB/s")
     cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--detach")
     cluster.wait_for_status(JOB_ID, lambda status: status["phase"] not in PHASES[:3], "it merges")
-    destroy_rack(cluster)
+    destroy_rack(cluster, rack_count=rack_count)
     throttle_links(cluster, "0B/s")
-    for rack_index in range(RACK_COUNT):
+    for rack_index in range(rack_count):
         throttle_uplink(cluster, rack_index, "0B/s")
-    assert "parity_inside_racks" in cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]
+    counters = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]
+    assert ("parity_inside_racks" in counters) == (rack_count < RACK_COUNT)
     assert_same_records(cluster.get_bytes("output"), expected_records)
+
+
+def test_history_survives_a_rack_although_racks_have_rebooted_during_its_merge(start_cluster):
+    cluster = start_racks(start_cluster, nodes=24)
+    cluster.put_bytes("history", RECORDS[:6_000_000], "--replicas", 13)
+    # The four racks that remain are too few for parity that survives one.
+    rebooted_indexes = [index for index in range(24) if index % RACK_COUNT < 4]
+    for index in rebooted_indexes:
+        cluster.pause("worker", index)
+    wait_until_down(cluster, len(rebooted_indexes))
+    cluster.throttle_workers("20kB/s")
+    cluster.run("sort", "history", "history", "--parity", "--replace", "--job-id", JOB_ID, "--detach")
+    cluster.wait_for_status(JOB_ID, lambda status: status["phase"] != "queued", "it runs")
+    for index in rebooted_indexes:
+        cluster.resume("worker", index)
+    wait_until_down(cluster, 0)
+    cluster.throttle_workers("1GB/s")
+    counters = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]
+    destroy_rack(cluster, RACK_COUNT - 1)
+    assert "parity_encoded" in counters and "rack_protection_missing" not in counters
+    assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS[:6_000_000]))
 
 
 @pytest.mark.parametrize("memory", ["64MiB", "2GiB"], ids=["no reserve", "reserve"])

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "coordinator/health/protection.h"
+#include "coordinator/health/racks.h"
 #include "coordinator/protection/parity_tasks.h"
 #include "coordinator/protection/replica_tasks.h"
 #include "coordinator/tasks/file_replicas.h"
@@ -16,7 +17,7 @@ namespace {
 
 // A target that keeps restarting or cannot reach the holders must not fail a job whose files are all synced.
 constexpr int kMaxPartitionedAttemptCount = 3;
-// A repair restores the rest directly after the commit, while the dataset is already readable.
+// Full disks or broken links may prevent the second parity. A job fails only if they also prevent the first.
 constexpr int kRequiredParityTolerance = 1;
 
 constexpr int kMaxFailedRebuildCount = 3;
@@ -47,6 +48,23 @@ int get_tolerance(ManifestPointer manifest, const WorkerMap& workers) {
   return Protection(storage::ParityIndex(std::move(manifest)), workers).get_dataset_tolerance();
 }
 
+bool survives_rack_loss(ManifestPointer manifest, const WorkerMap& workers) {
+  const storage::ParityIndex index(std::move(manifest));
+  return Protection(index, workers, std::bind_front(is_replica_usable, std::cref(workers)), &WorkerInfo::rack)
+             .get_dataset_tolerance() > 0;
+}
+
+// Returns whether `manifest` does not survive the loss of a rack, but could once the workers that are down return.
+bool lacks_rack_protection(const pb::Manifest& manifest, const WorkerMap& workers) {
+  std::vector<const WorkerInfo*> staying_workers;
+  for (const auto& [name, worker] : workers) {
+    if (!worker.is_draining) staying_workers.push_back(&worker);
+  }
+  return manifest.header().parity_count() > 0 &&
+         (can_parity_survive_rack_loss(workers) || plan::can_spread_over_racks(list_locations(staying_workers))) &&
+         !survives_rack_loss(borrow_manifest(manifest), workers);
+}
+
 }  // namespace
 
 void PreCommit::start(pb::Manifest manifest, Callback on_done) {
@@ -54,6 +72,7 @@ void PreCommit::start(pb::Manifest manifest, Callback on_done) {
   result_.manifest.mutable_header()->set_dataset_id(context_.get_output_dataset_id());
   on_done_ = std::move(on_done);
   failed_rebuild_count_ = 0;
+  has_repeated_encoding_ = false;
   remove_unusable_replicas();
   remove_unresponsive_replicas();
   start_attempt();
@@ -101,9 +120,7 @@ void PreCommit::run_copies(CopyPlan plan, const std::string& phase) {
 }
 
 void PreCommit::encode_parity() {
-  // The commit deletes the replaced dataset, which may be the only other copy of the records.
-  const int tolerance = context_.find_replaced_dataset() ? static_cast<int>(result_.manifest.header().parity_count())
-                                                         : kRequiredParityTolerance;
+  const auto tolerance = static_cast<int>(result_.manifest.header().parity_count());
   encoding_.start(std::move(result_.manifest), tolerance, DrainPolicy::kKeep, [this](ParityEncodingResult result) {
     result_.manifest = std::move(result.manifest);
     encoding_failure_ = std::move(result.failure);
@@ -220,7 +237,8 @@ std::string PreCommit::check_protection() {
   const ManifestPointer replaced = context_.find_replaced_dataset();
   if (!has_parity() && !replaced) return {};
   tolerance_ = get_tolerance(borrow_manifest(result_.manifest), workers);
-  if (tolerance_ >= get_requested_tolerance(header)) return {};
+  lacks_rack_protection_ = lacks_rack_protection(result_.manifest, workers);
+  if (tolerance_ >= get_requested_tolerance(header) && !lacks_rack_protection_) return {};
 
   std::string failure;
   if (tolerance_ < std::min(kRequiredParityTolerance, get_reachable_tolerance(header, workers))) {
@@ -229,12 +247,26 @@ std::string PreCommit::check_protection() {
              tolerance_ < previous) {
     failure = fmt::format("the output has tolerated_loss_count={}, and would replace dataset {} with {}", tolerance_,
                           replaced->header().name(), previous);
+  } else if (lacks_rack_protection_ && replaced && replaced->header().tally().record_count() > 0 &&
+             survives_rack_loss(replaced, workers)) {
+    failure = fmt::format("the output does not survive the loss of a rack, and would replace dataset {}, which does",
+                          replaced->header().name());
+  } else if (can_improve_parity() && !std::exchange(has_repeated_encoding_, true)) {
+    // Workers may have returned since the encoding.
+    failure = "the output has less parity than the live workers allow";
   } else {
     return {};
   }
   if (is_encoding_out_of_space_) throw InsufficientSpaceError("{}", encoding_failure_);
   const std::string& cause = has_parity() ? encoding_failure_ : copy_failure_;
   return fmt::format("{}: {}", failure, cause.empty() ? "too few failure domains accept data" : cause);
+}
+
+bool PreCommit::can_improve_parity() const {
+  const WorkerMap& workers = context_.get_workers();
+  return has_parity() && !is_encoding_out_of_space_ &&
+         (tolerance_ < get_reachable_tolerance(result_.manifest.header(), workers) ||
+          (lacks_rack_protection_ && can_parity_survive_rack_loss(workers)));
 }
 
 void PreCommit::finish() {
@@ -256,6 +288,9 @@ void PreCommit::finish() {
         "dataset_degraded",
         fmt::format("file_count={} files have fewer than replica_count={} replicas: {}", degraded_count, replica_count,
                     copy_failure_.empty() ? "too few failure domains accept data" : copy_failure_));
+  }
+  if (result_.lost_file_ids.empty() && lacks_rack_protection_) {
+    context_.add_event("rack_protection_missing", "the dataset does not survive the loss of a rack until repair");
   }
   const Callback on_done = std::exchange(on_done_, {});
   on_done(std::exchange(result_, {}));

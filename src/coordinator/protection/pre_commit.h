@@ -24,12 +24,13 @@ struct PreCommitResult {
 };
 
 // The step before every commit. It copies the files that have too few usable replicas. With parity it rebuilds the data
-// files that have none, and encodes the units that would not survive one more lost domain. Then all holders confirm
-// their files, which is the only round trip if nothing is missing. It starts over if a holder is lost or restarts.
+// files that have none, and encodes the units that have less protection against lost domains and racks than the live
+// workers allow. Then all holders confirm their files, which is the only round trip if nothing is missing. It starts
+// over if a holder is lost or restarts.
 //
-// With too few live failure domains, or targets that cannot reach the holders of replicas, it accepts less protection,
-// and records the event dataset_degraded. Output that replaces a dataset first gets all the protection that it can, and
-// never less than that dataset has, unless the request asks for less. Destruction releases its tasks.
+// With too few live failure domains, or workers that cannot reach each other or have no room for parity, it accepts
+// less protection, and records an event. Output that replaces a dataset never has less than that dataset, unless the
+// request asks for less. Destruction releases its tasks.
 class PreCommit {
  public:
   using Callback = std::function<void(PreCommitResult)>;
@@ -61,6 +62,7 @@ class PreCommit {
   void give_up_rebuilding(const std::string& reason);
   // Returns why the manifest may not be published yet, or an empty string.
   std::string check_protection();
+  bool can_improve_parity() const;
   bool has_parity() const { return result_.manifest.header().parity_count() > 0; }
   void finish();
 
@@ -82,6 +84,8 @@ class PreCommit {
   std::map<std::uint64_t, std::string> loss_descriptions_;
   // As of the latest check_protection().
   int tolerance_ = 0;
+  bool lacks_rack_protection_ = false;
+  bool has_repeated_encoding_ = false;
   int failed_rebuild_count_ = 0;
   // Consecutive attempts whose copies failed only because of unavailable sources or lost targets.
   int partitioned_attempt_count_ = 0;

@@ -136,18 +136,17 @@ class DelayedRepairTest : public ParityRecoveryTest {
   }
 };
 
-TEST_F(DelayedRepairTest, OnlyOutputWithReducedParityIsRepairedAtOnce) {
+TEST_F(DelayedRepairTest, OutputHasBothParitiesWithoutARepair) {
   cluster_.get_worker(0).is_merge_slow = true;
   submit_sort();
   cluster_.run_until("worker 1 has merged",
                      [&] { return cluster_.get_worker(1).get_round_phase() >= pb::RoundProgress::sync; });
   cluster_.stop_worker(3);
   cluster_.get_worker(0).is_merge_slow = false;
-  EXPECT_EQ(get_counter(expect_success(), "parity_reduced"), 1);
-  EXPECT_EQ(get_tolerance("output"), 1);
-  cluster_.run_until("the output survives two losses", [&] { return get_tolerance("output") == 2; });
+  EXPECT_EQ(get_counter(expect_success(), "parity_reduced"), 0);
+  EXPECT_EQ(get_tolerance("output"), 2);
   cluster_.run_for(10);
-  EXPECT_EQ(cluster_.counters["repair_triggered"], 1);
+  EXPECT_EQ(cluster_.counters["repair_triggered"], 0);
   // Its holder may still return.
   EXPECT_EQ(get_tolerance("input"), 0);
 }

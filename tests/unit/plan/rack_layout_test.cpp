@@ -119,9 +119,10 @@ TEST_F(RackLayoutTest, LocalRingsMixOnlyTheRemaindersOfLargeRacks) {
   EXPECT_NEAR(estimate_parity_fraction(make_racks(std::vector(8, 50)), RackPolicy::kLocal), 2.0 / 14, 1e-9);
 }
 
-TEST_F(RackLayoutTest, ParityStaysInTheRacksOnlyBehindSlowUplinks) {
-  std::vector<NodeLocation> nodes = make_racks(std::vector(8, 50));
+TEST_F(RackLayoutTest, ParityStaysInTheRacksOnlyBehindSlowUplinksOfTooFewRacks) {
+  std::vector<NodeLocation> nodes = make_racks(std::vector(5, 50));
   const double rack_rate = 50 * profile_.link_bytes_per_second;
+  EXPECT_FALSE(is_rack_local(make_racks(std::vector(8, 50)), rack_rate / 3));
   EXPECT_FALSE(is_rack_local(nodes, 0));
   EXPECT_FALSE(is_rack_local(nodes, rack_rate));
   EXPECT_TRUE(is_rack_local(nodes, rack_rate / 3));

@@ -239,7 +239,7 @@ TEST_F(ParityPreCommitTest, DoesNotReplaceADatasetThatHasMoreProtection) {
   manifest_.mutable_parity_groups(0)->mutable_files(1)->clear_replicas();
   run_pre_commit();
   EXPECT_EQ(context_.event_counts["parity_reduced"], 1);
-  EXPECT_EQ(context_.event_counts["parity_encoded"], 0);
+  EXPECT_GT(context_.event_counts["parity_encoded"], 0);
   context_.replaced_dataset = complete_dataset;
   EXPECT_THAT([&] { run_pre_commit(); }, throws_error(ErrorCode::kFailed, "tolerated_loss_count=1"));
 }
