@@ -1,36 +1,40 @@
 #pragma once
 
-#include <map>
+#include <deque>
+#include <memory>
 #include <vector>
 
-#include "util/concurrency/mutex.h"
 #include "util/crc32.h"
 
 namespace pipesort::storage {
 
 // A stripe waits in memory between the proof and its transfers, and some of its stored checksums are computed in that
-// time. This class compares it with the proof's checksums once those transfers have ended. Thread-safe.
+// time. This class compares it with the proof's checksums once those transfers have ended. Not thread-safe.
 class StripeVerifier {
  public:
-  // A stripe, which FileWriter may have shifted in its buffer.
-  struct QueuedStripe {
-    // The `prefix`, and then the stripe without its `suffix`. The memory must stay valid until it is verified.
+  // One copy of a stripe, which FileWriter may have shifted in its buffer.
+  struct StripeCopy {
+    // In the stripe's buffer: the `prefix`, and then the stripe without its `suffix`.
     Bytes bytes;
     std::vector<std::byte> prefix;
     std::vector<std::byte> suffix;
-    // Of all its blocks of kChecksumBlockSize.
-    std::vector<std::optional<std::uint32_t>> block_crcs;
   };
 
-  void add_stripe(const std::byte* buffer_address, QueuedStripe stripe);
+  // Returns the shared buffer. The thread that drops its last reference verifies its copies, if `block_crcs` covers all
+  // blocks of the stripe. Throws CorruptionError if an earlier stripe has turned out to be changed.
+  std::shared_ptr<const Buffer> add_stripe(Buffer stripe, KnownCrcs block_crcs);
 
-  // Call it before a buffer is reused. Throws CorruptionError if a stripe in it has changed.
-  void verify_buffer(const std::byte* buffer_address);
-  void verify_all_buffers();
+  // Adds a copy of the latest stripe, to whose buffer the caller must still hold a reference.
+  void add_copy(StripeCopy copy);
+
+  // Also verifies the stripes whose buffers are still referenced. Throws CorruptionError if any stripe has changed.
+  void verify_all_stripes();
 
  private:
-  Mutex mutex_;
-  std::map<const std::byte*, std::vector<QueuedStripe>> stripes_by_buffer_ GUARDED_BY(mutex_);
+  struct Verification;
+
+  // In the order of the stripes.
+  std::deque<std::shared_ptr<Verification>> verifications_;
 };
 
 }  // namespace pipesort::storage

@@ -59,7 +59,6 @@ StripedPartitionWriter::~StripedPartitionWriter() = default;
 
 Buffer StripedPartitionWriter::acquire(const std::stop_token& stop) {
   Buffer buffer = pool_->acquire(stop);
-  verifier_.verify_buffer(buffer.data());
   buffer.resize(options_.stripe_record_count * options_.record_size);
   return buffer;
 }
@@ -74,7 +73,7 @@ void StripedPartitionWriter::submit(Buffer stripe, KnownCrcs block_crcs) {
   Candidate& candidate = choose_candidate(stripe.size());
   candidate.writer->check_replicas();
   // The buffer is released when both the file and the accumulators have the bytes, and not before this call ends.
-  const auto owner = std::make_shared<const Buffer>(std::move(stripe));
+  const auto owner = verifier_.add_stripe(std::move(stripe), block_crcs);
   if (parity_sender_) send_parity_units(candidate, owner, block_crcs);
   if (candidate.stripe_count++ == 0) {
     candidate.file_index = files_.size();
@@ -86,20 +85,13 @@ void StripedPartitionWriter::submit(Buffer stripe, KnownCrcs block_crcs) {
 
 void StripedPartitionWriter::append_to_file(FileWriter& file, const std::shared_ptr<const Buffer>& stripe,
                                             KnownCrcs block_crcs) {
-  StripeVerifier::QueuedStripe queued{.prefix = file.get_unqueued_bytes()};
+  StripeVerifier::StripeCopy queued{.prefix = file.get_unqueued_bytes()};
   Buffer file_bytes = slice_buffer(stripe, {stripe->data(), round_up(stripe->size(), kIoAlignment)});
   file_bytes.resize(stripe->size());
   file.append(std::move(file_bytes), block_crcs);
   queued.suffix = file.get_unqueued_bytes();
   queued.bytes = {stripe->data(), queued.prefix.size() + stripe->size() - queued.suffix.size()};
-  schedule_verification(*stripe, block_crcs, std::move(queued));
-}
-
-void StripedPartitionWriter::schedule_verification(const Buffer& stripe, KnownCrcs block_crcs,
-                                                   StripeVerifier::QueuedStripe queued) {
-  if (block_crcs.size() < divide_rounding_up(stripe.size(), kChecksumBlockSize)) return;
-  queued.block_crcs.assign(block_crcs.begin(), block_crcs.end());
-  verifier_.add_stripe(stripe.data(), std::move(queued));
+  verifier_.add_copy(std::move(queued));
 }
 
 void StripedPartitionWriter::start_new_files() {
@@ -126,7 +118,7 @@ void StripedPartitionWriter::send_parity_units(const Candidate& candidate, const
   if (unit_bytes % kIoAlignment != 0) {
     units = {stripe->data() + round_up(stripe->size(), kIoAlignment), stripe->size()};
     std::ranges::copy(stripe->get_bytes(), units.begin());
-    schedule_verification(*stripe, block_crcs, {.bytes = units});
+    verifier_.add_copy({.bytes = units});
   }
   parity_sender_->send_units({candidate.file_id, candidate.targets.front().worker, segments_->get_layout_index(),
                               segments_->count_layout_units(), segments_->get_position()},
@@ -193,7 +185,7 @@ pb::Partition StripedPartitionWriter::finish(const std::stop_token& stop) {
   for (FileWriter* file : files_) file->start_finish();
   for (FileWriter* file : files_) *partition_.add_files() = file->finish(stop);
   if (parity_sender_) parity_sender_->wait_until_sent(stop);
-  verifier_.verify_all_buffers();
+  verifier_.verify_all_stripes();
   return std::move(partition_);
 }
 

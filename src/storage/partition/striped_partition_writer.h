@@ -44,14 +44,13 @@ class StripedPartitionWriter {
                          const std::vector<StripeCandidate>& candidates);
   ~StripedPartitionWriter();
 
-  // Waits for a buffer, whose size() is one stripe. Throws CancelledError, and CorruptionError if its previous stripe
-  // has changed before its writes ended.
+  // Waits for a buffer, whose size() is one stripe. Throws CancelledError.
   Buffer acquire(const std::stop_token& stop);
 
   // Queues the next stripe, without waiting. Only the last one may be shorter, and none may be empty. The buffer is
-  // from acquire(). `block_crcs` is as in FileWriter::append(). If it covers all blocks, the stripe is verified after
-  // its writes. Throws IoError once a file has lost all its replicas. With parity such a file is an erasure instead, as
-  // long as another candidate is left.
+  // from acquire(). `block_crcs` is as in FileWriter::append(). Throws CorruptionError if an earlier stripe did not
+  // match its `block_crcs` after its writes, and IoError once a file has lost all its replicas. With parity such a file
+  // is an erasure instead, as long as another candidate is left.
   void submit(Buffer stripe, KnownCrcs block_crcs = {});
 
   // Starts to sync the files. Further stripes go to new ones, so the latest stripe may have been short.
@@ -65,8 +64,8 @@ class StripedPartitionWriter {
   void drop_worker(const std::string& worker);
 
   // Syncs all files in parallel, and waits until the parity accumulators have all units. Returns the files, with their
-  // synced replicas, and the stripe layout; the caller adds the tally and the keys. Throws like submit() and
-  // acquire().
+  // synced replicas, and the stripe layout; the caller adds the tally and the keys. Throws like submit(), and
+  // CancelledError.
   pb::Partition finish(const std::stop_token& stop);
 
  private:
@@ -76,7 +75,6 @@ class StripedPartitionWriter {
   Candidate& choose_candidate(std::size_t stripe_size);
   void send_parity_units(const Candidate& candidate, const std::shared_ptr<const Buffer>& stripe, KnownCrcs block_crcs);
   void append_to_file(FileWriter& file, const std::shared_ptr<const Buffer>& stripe, KnownCrcs block_crcs);
-  void schedule_verification(const Buffer& stripe, KnownCrcs block_crcs, StripeVerifier::QueuedStripe queued);
 
   const StorageContext context_;
   const Options options_;
