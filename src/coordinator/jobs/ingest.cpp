@@ -35,6 +35,16 @@ bool contains_disk(const ReplicaPlacement& placement, const pb::Replica& disk) {
   });
 }
 
+// Returns `placement` itself if it has no other disks.
+ReplicaPlacement exclude_disks(const ReplicaPlacement& placement, const DiskIdSet& disks) {
+  std::vector<PlacementNode> nodes = placement.get_nodes();
+  for (PlacementNode& node : nodes) {
+    std::erase_if(node.disk_indexes, [&](std::uint32_t index) { return disks.contains({node.name, index}); });
+  }
+  std::erase_if(nodes, [](const PlacementNode& node) { return node.disk_indexes.empty(); });
+  return nodes.empty() ? placement : ReplicaPlacement(std::move(nodes));
+}
+
 }  // namespace
 
 void Ingest::start(pb::Manifest manifest, std::vector<ImportSource> sources) {
@@ -76,11 +86,11 @@ void Ingest::start(pb::Manifest manifest, std::vector<ImportSource> sources) {
 
 void Ingest::place_within_space(const std::function<void(const ReplicaPlacement&)>& place_files) {
   const auto plan_space = [&](const ReplicaPlacement& placement) {
-    place_files(placement);
+    place_files(exclude_disks(placement, failed_disks_));
     return compute_space();
   };
-  const DiskIdSet full_disks = find_full_disks(context_, header_.parity_count() + 1, plan_space, failed_workers_);
-  place_files(make_nonempty_placement(context_.get_workers(), failed_workers_, full_disks));
+  const DiskIdSet full_disks = find_full_disks(context_, header_.parity_count() + 1, plan_space);
+  place_files(exclude_disks(make_nonempty_placement(context_.get_workers(), {}, full_disks), failed_disks_));
   assign_fallback_targets(files_, header_.record_size(), context_.get_workers(), find_disks_without_spare_space());
 }
 
@@ -136,7 +146,8 @@ TaskSpecs Ingest::plan_tasks(const pb::ParityPlan* parity) const {
     entry.set_file_id(copies_[index].file_id);
     entry.set_disk_index(file.target.disk_index());
     entry.set_layout_index(file.rank * layout_count / rank_count);
-    if (file.fallback_target && !failed_workers_.contains(file.fallback_target->worker())) {
+    if (file.fallback_target &&
+        !failed_disks_.contains({file.fallback_target->worker(), file.fallback_target->disk_index()})) {
       const std::string& worker = (*entry.mutable_fallback_target() = *file.fallback_target).worker();
       (*spec.mutable_worker_addresses())[worker] = workers.at(worker).address;
     }
@@ -170,7 +181,8 @@ void Ingest::record_results(const TaskOutcomes& outcomes) {
         continue;
       }
       failure_ = attribute_error(worker, result.failure());
-      if (!result.is_source_unavailable()) failed_workers_.insert(worker);
+      if (result.is_source_unavailable()) continue;
+      failed_disks_.insert({worker, files_[indexes_by_file_id_.at(result.file_id())].target.disk_index()});
     }
   }
   for (const auto& [disk, file_count] : redirected_counts) {
@@ -190,12 +202,12 @@ void Ingest::continue_copies() {
     const bool is_usable = is_replica_usable(workers, copy.file_id, target);
     if (!is_usable) copy.tally.reset();
     if (copy.tally) continue;
-    (is_usable && !failed_workers_.contains(target.worker()) ? staying_files : moving_files).push_back(&files_[index]);
+    (is_usable && !failed_disks_.contains({target.worker(), target.disk_index()}) ? staying_files : moving_files)
+        .push_back(&files_[index]);
   }
   if (std::ranges::all_of(copies_, [](const Copy& copy) { return copy.tally.has_value(); })) return commit();
   retries_.record_failure(failure_);
-  // Otherwise the placement would use the full disks too.
-  if (make_placement(workers, failed_workers_).get_nodes().empty()) failed_workers_.clear();
+  if (make_placement(workers, {}, failed_disks_).get_nodes().empty()) failed_disks_.clear();
   place_within_space([&](const ReplicaPlacement& placement) {
     // A disk may have filled up although no write to it has failed.
     std::erase_if(staying_files, [&](IngestFile* file) {

@@ -55,8 +55,8 @@ class Ingest {
   std::vector<Copy> copies_;
   std::map<std::uint64_t, std::size_t> indexes_by_file_id_;
   google::protobuf::RepeatedPtrField<pb::ParityGroup> groups_;
-  // Workers on which a write has failed.
-  std::set<std::string> failed_workers_;
+  // Disks on which a write has failed.
+  DiskIdSet failed_disks_;
   std::string failure_ = "a worker was lost after it had copied its files";
 };
 
