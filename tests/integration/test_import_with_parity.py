@@ -180,8 +180,7 @@ def test_repeated_copies_use_the_other_disks_of_workers_on_which_a_write_has_fai
     cluster.wait_for_status(job_id, lambda status: status["phase"] == "copy", "the copy has started")
     for index in range(1, WORKER_COUNT):
         cluster.set_disk_fault(index, 0, "no_space")
-    nodes = [f"worker-{index}" for index in range(1, WORKER_COUNT)]
-    wait_until(lambda: not any(cluster.list_nodes()[name]["disks"][0]["available_bytes"] for name in nodes), "they are full")
+        wait_until(lambda: cluster.list_nodes()[f"worker-{index}"]["disks"][0]["available_bytes"] == 0, "it is full")
     cluster.throttle_workers("1GB/s")
     cluster.run("wait", job_id)
     assert_same_records(cluster.get_bytes("input"), read_files(paths))

@@ -305,6 +305,9 @@ void ExportDirectory::revoke() const {
 }
 
 void ExportDirectory::remove() const {
+  // The job has completed this directory, and skipped another one of the worker.
+  const std::optional<pb::ExportMarker> marker = read_marker(path_ / kCompleteMarkerName);
+  if (marker && marker->attempt() == task_->marker().attempt()) return remove_backups();
   const auto remove_export = [this] {
     if (!may_remove()) return;
     for (const std::string& name : list_backup_names()) remove_entry(name);

@@ -4,6 +4,7 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <clocale>
 #include <set>
 #include <span>
 
@@ -41,7 +42,12 @@ std::vector<std::string> split_path(const fs::path& path) {
 bool has_wildcard(const std::string& component) { return component.find_first_of("*?[\\") != std::string::npos; }
 
 bool is_match(const std::string& pattern, const std::string& name) {
-  return pattern == name || ::fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+  // In the C locale, ? and [...] would match one byte of a character.
+  static const locale_t kUtf8Locale = ::newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  locale_t previous_locale = ::uselocale(kUtf8Locale);
+  const int result = ::fnmatch(pattern.c_str(), name.c_str(), 0);
+  ::uselocale(previous_locale);
+  return result == 0 || pattern == name;
 }
 
 const fs::path* find_containing_root(const fs::path& resolved_path, const PathList& roots) {
@@ -290,6 +296,11 @@ void walk_linked_roots(GlobWalker& walker, Components pattern, const PathList& r
     });
     paths = std::move(next_paths);
   }
+  // A directory stands for the roots below it.
+  for (const fs::path& root : roots) {
+    const auto contains_root = [&](const fs::path& directory) { return storage::is_within_directory(root, directory); };
+    if (std::ranges::any_of(paths, contains_root)) walker.walk_root(root, {});
+  }
 }
 
 void walk_roots(GlobWalker& walker, const std::string& pattern, const PathList& roots) {
@@ -337,8 +348,10 @@ std::vector<GlobMatch> match_glob(const std::string& pattern, const storage::Roo
     throw InvalidInputError("{}", error.what());
   }
   std::vector<GlobMatch> matches = walker.take_matches();
-  std::ranges::sort(matches, NaturalLess(), &GlobMatch::path);
-  // Nested roots give the same path twice.
+  // Nested roots give the same path twice. The outermost one counts, on every worker.
+  std::ranges::sort(matches, [](const GlobMatch& left, const GlobMatch& right) {
+    return left.path == right.path ? *left.root < *right.root : NaturalLess()(left.path, right.path);
+  });
   const auto has_same_path = [](const GlobMatch& left, const GlobMatch& right) { return left.path == right.path; };
   matches.erase(std::unique(matches.begin(), matches.end(), has_same_path), matches.end());
   return matches;

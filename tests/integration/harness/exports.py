@@ -2,6 +2,7 @@
 
 import json
 from contextlib import suppress
+from pathlib import Path
 
 from harness.records import compute_checksum
 from harness.waiting import wait_until
@@ -74,3 +75,42 @@ def snapshot_files(directories):
     """Returns a value that changes if any file in the directories is added, removed, replaced or written."""
     paths = [path for directory in directories for path in directory.rglob("*")]
     return {path: (path.stat().st_ino, path.stat().st_ctime_ns) for path in paths}
+
+
+def list_exported_files(directories):
+    return sorted(path for directory in directories for path in directory.glob("part-*"))
+
+
+def restart_with_roots(cluster, list_roots):
+    """Restarts the cluster with `list_roots(node_index)` as both the export and the import roots of each worker."""
+    cluster.stop()
+    for index in range(len(cluster.list_processes("worker"))):
+        for root in list_roots(index):
+            root.mkdir(parents=True, exist_ok=True)
+        roots = [str(root) for root in list_roots(index)]
+        cluster.configure("worker", index, export_roots=roots, import_roots=roots)
+    cluster.start()
+
+
+def make_exports_importable(cluster):
+    restart_with_roots(cluster, lambda index: [disk / "export" for disk in cluster.list_disks(index)])
+
+
+def wait_for_tasks(cluster, node_index, job_id, earlier_task_count=0):
+    """Waits until the worker has started more than `earlier_task_count` tasks of the job, and runs none."""
+    wait_until(lambda: count_started_tasks(cluster, node_index, job_id) > earlier_task_count, "the task starts")
+    wait_until(lambda: not cluster.count_threads("worker", node_index, "task"), "the task has ended")
+
+
+def count_started_tasks(cluster, node_index, job_id):
+    lines = Path(cluster.get_process("worker", node_index)["log"]).read_text().splitlines()
+    return sum(f'"job_id":"{job_id}"' in line for line in lines)
+
+
+def submit_blocked_export(cluster, job_id, *arguments):
+    """Submits an export, and returns once workers 0 and 1 have ended the step write. Worker 2 is throttled."""
+    cluster.throttle_workers("10kB/s", [2])
+    task_counts = [count_started_tasks(cluster, index, job_id) for index in range(2)]
+    assert cluster.run_json(*arguments, "--detach")["job_id"] == job_id
+    for index, task_count in enumerate(task_counts):
+        wait_for_tasks(cluster, index, job_id, task_count + 2)

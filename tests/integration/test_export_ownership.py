@@ -1,0 +1,185 @@
+"""Exports and their cleanups delete only the files that pipesort has written, and that their job has inspected."""
+
+import os
+
+import pytest
+
+from harness.api import Api
+from harness.exports import (
+    find_export_error,
+    get_shared_export_root,
+    list_export_directories,
+    list_exported_files,
+    make_exports_importable,
+    read_export,
+    restart_with_roots,
+    snapshot_files,
+    submit_blocked_export,
+    wait_for_tasks,
+)
+from harness.program import EXIT_CANCELLED, EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
+from harness.records import assert_same_records, make_records
+from harness.waiting import wait_until
+
+OLD_RECORDS, NEW_RECORDS = make_records(60_000, seed=1), make_records(70_000, seed=2)
+RETRY = ["export", "data", "night", "--job-id", "job", "--retry-failed"]
+UNLISTED_NAME = "part-0000099-000000000000000.dat"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", OLD_RECORDS)
+    return cluster
+
+
+def cancel_export(cluster, job_id):
+    cluster.run("cancel", job_id)
+    cluster.throttle_workers("1GB/s")
+    wait_until(lambda: find_export_error(list_export_directories(cluster)) is None, "only the old export is left", 30)
+
+
+def test_returning_worker_leaves_an_export_that_was_renamed_into_a_removed_directory(cluster):
+    root = get_shared_export_root(cluster)
+    restart_with_roots(cluster, lambda _: [root])
+    cluster.run("export", "data", "current")
+    cluster.put_bytes("new", NEW_RECORDS)
+    cluster.kill_workers_and_wait(2)
+    cluster.run("export", "new", "next")
+    cluster.run("unexport", "current", "--job-id", "removal")
+    (root / "next").rename(root / "current")
+    cluster.start()
+    wait_for_tasks(cluster, 2, "removal")
+    cluster.run("import", "archive", "--shared", "--glob", "current")
+    assert_same_records(cluster.get_bytes("archive"), NEW_RECORDS)
+
+
+def test_export_whose_removal_is_pending_is_not_imported(cluster):
+    """Worker 0 can read the export root of worker 2."""
+    cluster.run("export", "data", "night")
+    cluster.configure("worker", 0, import_roots=[str(cluster.list_disks(2)[0] / "export")])
+    cluster.restart("worker", 0)
+    cluster.kill_workers_and_wait(2)
+    cluster.run("unexport", "night")
+    command = ["import", "archive", "--glob", "night", "--worker", "worker-0"]
+    assert "being removed" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+    cluster.start()
+    wait_until(lambda: not list_export_directories(cluster), "the export is gone")
+
+
+def test_cancelled_retry_keeps_the_confirmed_export(cluster):
+    cluster.run(*RETRY)
+    cluster.put_bytes("data", NEW_RECORDS, "--replace")
+    submit_blocked_export(cluster, "job.2", *RETRY)
+    cancel_export(cluster, "job.2")
+    assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
+
+
+def test_cancelled_replacement_with_a_forgotten_job_id_keeps_the_confirmed_export(cluster):
+    cluster.configure("coordinator", 0, max_finished_job_count=1)
+    cluster.restart("coordinator", 0)
+    cluster.run(*RETRY, "--replace")
+    cluster.put_bytes("data", NEW_RECORDS, "--replace")
+    cluster.run("status", "job", expected_exit_code=EXIT_NOT_FOUND)
+    submit_blocked_export(cluster, "job", *RETRY, "--replace")
+    cancel_export(cluster, "job")
+    assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
+
+
+def test_retry_leaves_the_export_of_a_job_whose_id_resembles_an_attempt(cluster):
+    cluster.run("export", "data", "night", "--job-id", "job.11")
+    cluster.put_bytes("data", NEW_RECORDS, "--replace")
+    assert "completed export" in cluster.run(*RETRY, expected_exit_code=EXIT_REFUSED).stderr
+    assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
+
+
+def test_restored_export_has_no_incomplete_marker(cluster):
+    cluster.kill_workers_and_wait(0)
+    cluster.run("export", "data", "night", "--job-id", "first")
+    cluster.start()
+    wait_for_tasks(cluster, 0, "first")
+    submit_blocked_export(cluster, "job", *RETRY, "--replace")
+    cancel_export(cluster, "job")
+    assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
+
+
+def test_retry_is_refused_if_a_worker_that_is_down_has_imported_files(cluster):
+    make_exports_importable(cluster)
+    cluster.run(*RETRY)
+    cluster.run("import", "archive", "--glob", "night", "--worker", "worker-2")
+    cluster.kill_workers_and_wait(2)
+    assert "imported file of dataset archive" in cluster.run(*RETRY, expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_retry_waits_for_a_running_import_of_its_files(cluster):
+    make_exports_importable(cluster)
+    cluster.run(*RETRY)
+    cluster.put_bytes("data", NEW_RECORDS[:1000], "--replace")
+    cluster.throttle_workers("10kB/s")
+    cluster.run("import", "archive", "--glob", "night", "--replicas", 2, "--job-id", "import", "--detach")
+    cluster.wait_for_status("import", lambda status: status["phase"] == "replicate", "it copies")
+    cluster.run(*RETRY, "--detach")
+    cluster.throttle_workers("1GB/s")
+    cluster.run("wait", "import")
+    assert "imported file" in cluster.run("wait", "job.2", expected_exit_code=EXIT_REFUSED).stderr
+    assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
+
+
+def test_imported_files_of_a_removed_dataset_stay_while_it_has_a_reader(cluster):
+    make_exports_importable(cluster)
+    cluster.run("export", "data", "night")
+    cluster.run("import", "archive", "--glob", "night")
+    lease_id = Api(cluster).call("POST", "/v1/datasets/archive/leases")["lease_id"]
+    cluster.run("rm", "archive")
+    directories = list_export_directories(cluster)
+    for command in (["get", "data", list_exported_files(directories)[0]], ["unexport", "night"]):
+        assert "imported file" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+    assert_same_records(read_export(directories), OLD_RECORDS)
+    Api(cluster).call("DELETE", f"/v1/leases/{lease_id}")
+    cluster.run("unexport", "night")
+
+
+def test_get_leaves_a_file_that_was_imported_during_the_download(cluster):
+    path = cluster.write_import_file(0, 0, "part-0", NEW_RECORDS)
+    cluster.throttle_workers("10kB/s")
+    download = cluster.spawn("get", "data", path)
+    wait_until(lambda: any(b"read_dataset" in log.read_bytes() for log in cluster.list_logs()), "the download starts")
+    cluster.run("import", "raw", "--glob", "part-0")
+    cluster.throttle_workers("1GB/s")
+    assert "imported file of dataset raw" in download.wait(EXIT_REFUSED).stderr
+    assert_same_records(cluster.get_bytes("raw"), NEW_RECORDS)
+
+
+@pytest.mark.parametrize("name", ["part-0000000-000000000000000.totals.dat", UNLISTED_NAME])
+def test_file_that_the_marker_does_not_list_is_foreign(cluster, name):
+    cluster.run("export", "data", "night")
+    directory = list_export_directories(cluster)[0]
+    (directory / name).write_text("foreign")
+    assert name in cluster.run("export", "data", "night", "--replace", expected_exit_code=EXIT_REFUSED).stderr
+    cluster.run("unexport", "night")
+    assert list_export_directories(cluster) == [directory] and os.listdir(directory) == [name]
+
+
+def test_unfinished_directory_of_a_producer_is_no_export(cluster):
+    make_exports_importable(cluster)
+    directory = cluster.list_disks(0)[0] / "export" / "night"
+    directory.mkdir()
+    (directory / "_INCOMPLETE").touch()
+    (directory / "part-00001-20270108.dat").write_bytes(NEW_RECORDS)
+    expected_files = snapshot_files([directory])
+    assert cluster.run_json("unexport", ".", "--older-than", "0s")["export_directories"] == []
+    assert "another program" in cluster.run("export", "data", "night", expected_exit_code=EXIT_REFUSED).stderr
+    assert "unfinished" in cluster.run("import", "raw", "--glob", "night", expected_exit_code=EXIT_INVALID_INPUT).stderr
+    assert snapshot_files([directory]) == expected_files
+
+
+def test_unexport_that_is_cancelled_during_its_inspection_removes_nothing(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="120s")
+    cluster.put_bytes("data", OLD_RECORDS)
+    cluster.run("export", "data", "night")
+    cluster.pause("worker", 1)
+    cluster.run("unexport", "night", "--job-id", "removal", "--detach")
+    cluster.run("cancel", "removal")
+    cluster.resume("worker", 1)
+    cluster.run("wait", "removal", expected_exit_code=EXIT_CANCELLED)
+    assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)

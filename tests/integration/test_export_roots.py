@@ -1,0 +1,236 @@
+"""An export root that is full, unreadable or unmounted, or that loses power, is taken for neither empty nor done."""
+
+import os
+import subprocess
+from contextlib import suppress
+
+import pytest
+
+from harness.backups import restore_under_new_prefix, run_catalog_command
+from harness.disk_images import use_disk_images
+from harness.exports import (
+    count_started_tasks,
+    find_export_error,
+    list_export_directories,
+    list_exported_files,
+    make_exports_importable,
+    read_export,
+    submit_blocked_export,
+    wait_for_tasks,
+)
+from harness.program import BINARY, EXIT_CANCELLED, EXIT_FAILED, EXIT_REFUSED
+from harness.records import assert_same_records, make_records, sort_records
+from harness.waiting import wait_until
+
+OLD_RECORDS, NEW_RECORDS = make_records(90_000, seed=1), make_records(70_000, seed=2)
+REPLACEMENT = ["export", "new", "night", "--replace", "--job-id", "job"]
+
+
+def start_exported_cluster(start_cluster, failure_timeout="3s", disks=1):
+    cluster = start_cluster(nodes=3, disks=disks, failure_timeout=failure_timeout)
+    cluster.put_bytes("old", OLD_RECORDS)
+    cluster.put_bytes("new", NEW_RECORDS)
+    cluster.run("export", "old", "night")
+    return cluster
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_exported_cluster(start_cluster)
+
+
+def get_root(cluster):
+    return cluster.list_disks(0)[0] / "export"
+
+
+def wait_for_export(cluster, expected_records):
+    wait_until(lambda: find_export_error(list_export_directories(cluster)) is None, "one export is left", 30)
+    assert_same_records(read_export(list_export_directories(cluster)), expected_records)
+
+
+def cut_power(cluster, image):
+    cluster.kill("worker", 0)
+    image.shut_down()
+    image.unmount()
+    image.mount()
+    cluster.start()
+
+
+def fill_file_system(directory):
+    with (directory / "filler").open("wb") as file:
+        for size_bytes in (1 << 20, 4096):
+            with suppress(OSError):
+                while True:
+                    os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, size_bytes)
+    with pytest.raises(OSError, match="No space"):
+        for index in range(1000):
+            (directory / f"filler-{index}").mkdir()
+
+
+def restart_with_permission_checks(cluster):
+    """Permissions do not stop root, unless it lacks these capabilities."""
+    cluster.stop()
+    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+    subprocess.run([*prefix, BINARY, "cluster", "start", "--directory", cluster.directory], check=True)
+
+
+def test_old_files_do_not_return_after_a_power_loss_during_a_retry(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="120s")
+    retry = ["export", "data", "night", "--job-id", "job", "--retry-failed"]
+    with use_disk_images(cluster, [get_root(cluster)], file_system_type="xfs") as [image]:
+        cluster.put_bytes("data", OLD_RECORDS)
+        cluster.run(*retry)
+        cluster.run("nodes", "drain", "worker-0")
+        cluster.put_bytes("data", NEW_RECORDS, "--replace")
+        submit_blocked_export(cluster, "job.2", *retry)
+        cut_power(cluster, image)
+        cluster.throttle_workers("1GB/s")
+        cluster.run("wait", "job.2")
+        wait_for_export(cluster, NEW_RECORDS)
+
+
+def test_staged_files_do_not_return_after_a_power_loss(cluster):
+    with use_disk_images(cluster, [get_root(cluster)], file_system_type="xfs") as [image]:
+        submit_blocked_export(cluster, "job", *REPLACEMENT)
+        assert list(get_root(cluster).glob("night/.attempt-*/part-*"))
+        task_count = count_started_tasks(cluster, 0, "job")
+        cluster.run("cancel", "job")
+        cluster.throttle_workers("1GB/s")
+        wait_for_export(cluster, OLD_RECORDS)
+        wait_for_tasks(cluster, 0, "job", task_count)
+        # The coordinator gets the report of the cleanup before those of this job.
+        cluster.run("unexport", "night", "--dry-run")
+        cut_power(cluster, image)
+        wait_for_export(cluster, OLD_RECORDS)
+
+
+def test_root_that_misses_the_step_retire_gets_no_marker_over_its_old_files(start_cluster):
+    cluster = start_exported_cluster(start_cluster, failure_timeout="120s")
+    submit_blocked_export(cluster, "job", *REPLACEMENT)
+    cluster.pause("worker", 1)
+    unmounted_root = get_root(cluster).rename(cluster.directory / "unmounted")
+    task_count = count_started_tasks(cluster, 0, "job")
+    cluster.throttle_workers("1GB/s", [2])
+    wait_for_tasks(cluster, 0, "job", task_count)
+    unmounted_root.rename(get_root(cluster))
+    cluster.resume("worker", 1)
+    cluster.run("wait", "job")
+    wait_for_export(cluster, NEW_RECORDS)
+
+
+@pytest.mark.parametrize("file_system_type", ["ext4", "xfs"])
+def test_unexport_frees_a_full_root(cluster, file_system_type):
+    with use_disk_images(cluster, [get_root(cluster)], file_system_type=file_system_type):
+        fill_file_system(get_root(cluster))
+        cluster.run("unexport", "night")
+        assert list_export_directories(cluster) == []
+
+
+def test_replacement_skips_a_full_root(start_cluster):
+    cluster = start_exported_cluster(start_cluster, disks=2)
+    with use_disk_images(cluster, [get_root(cluster)]):
+        fill_file_system(get_root(cluster))
+        assert cluster.run_json(*REPLACEMENT)["counters"]["export_root_skipped"] > 0
+        wait_for_export(cluster, NEW_RECORDS)
+
+
+def test_unexport_that_has_begun_to_remove_is_not_cancelled(cluster):
+    with use_disk_images(cluster, [get_root(cluster)]) as [image]:
+        image.freeze()
+        cluster.run("unexport", "night", "--job-id", "removal", "--detach")
+        cluster.wait_for_status("removal", lambda status: status["phase"] == "remove", "it removes")
+        cluster.run("cancel", "removal", expected_exit_code=EXIT_REFUSED)
+        image.thaw()
+        assert cluster.run_json("wait", "removal")["counters"]["unexport_deferred"] == 1
+        wait_until(lambda: not list_export_directories(cluster), "the export is gone")
+
+
+def test_import_waits_until_a_cancelled_replacement_has_restored_the_export(start_cluster):
+    """Worker 0 has the old export in place, but the restoration will change the ctime of its files."""
+    cluster = start_exported_cluster(start_cluster, failure_timeout="120s")
+    make_exports_importable(cluster)
+    with use_disk_images(cluster, [get_root(cluster)]) as [image]:
+        expected_records = b"".join(path.read_bytes() for path in list_exported_files([get_root(cluster) / "night"]))
+        submit_blocked_export(cluster, "job", *REPLACEMENT)
+        image.freeze()
+        cluster.throttle_workers("1GB/s")
+        cluster.wait_for_status("job", lambda status: status["phase"] == "retire", "it retires")
+        cluster.run("import", "archive", "--glob", "night", "--worker", "worker-0", "--job-id", "import", "--detach")
+        cluster.run("cancel", "job")
+        cluster.run("wait", "job", expected_exit_code=EXIT_CANCELLED)
+        cluster.wait_for_status("import", lambda status: status["phase"] not in ("queued", "list"), "it has listed")
+        image.thaw()
+        cluster.run("wait", "import")
+        wait_for_export(cluster, OLD_RECORDS)
+        assert "waiting_for_export" in cluster.run_json("status", "import")["phases"]
+        assert_same_records(sort_records(cluster.get_bytes("archive")), sort_records(expected_records))
+
+
+def test_lost_and_found_hides_no_export(cluster):
+    for root in list_export_directories(cluster, ""):
+        (root / "lost+found").mkdir(mode=0)
+    restart_with_permission_checks(cluster)
+    assert "[night]" in cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_REFUSED).stderr
+    cluster.run("unexport", ".", "--older-than", "0s")
+    assert not list(cluster.directory.glob("worker-*/disk-*/export/night"))
+    cluster.run("nodes", "retire", "worker-0")
+
+
+def test_unreadable_directory_is_reported_and_hides_no_other_export(cluster):
+    (get_root(cluster) / "closed").mkdir(mode=0)
+    restart_with_permission_checks(cluster)
+    assert "closed" in cluster.run("unexport", ".", "--older-than", "0s", expected_exit_code=EXIT_FAILED).stderr
+    assert list_export_directories(cluster) == []
+    assert "closed" in cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_directory_with_the_name_of_a_marker_hides_no_export(cluster):
+    cluster.run("export", "new", "other/_SUCCESS")
+    assert "night" in cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_unmounted_disk_hides_no_export(start_cluster):
+    cluster = start_cluster(nodes=3, disks=2, failure_timeout="3s")
+    disk = cluster.list_disks(0)[0]
+    cluster.configure("worker", 0, export_roots=[str(get_root(cluster))])
+    cluster.restart("worker", 0)
+    cluster.put_bytes("old", OLD_RECORDS)
+    cluster.run("export", "old", "night")
+    unmounted_disk = disk.rename(cluster.directory / "unmounted")
+    wait_until(lambda: cluster.list_nodes()["worker-0"]["disks"][0]["failure"], "the disk has failed")
+    assert "failed disk" in cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_REFUSED).stderr
+    assert "failed disk" in cluster.run("unexport", "night", expected_exit_code=EXIT_FAILED).stderr
+    unmounted_disk.rename(disk)
+    cluster.restart("worker", 0)
+    wait_until(lambda: not list_export_directories(cluster), "the worker has removed its part")
+
+
+def test_unexport_that_finds_nothing_while_a_worker_is_down_is_refused(cluster):
+    cluster.kill_workers_and_wait(0)
+    assert "[worker-0] are down" in cluster.run("unexport", "day", expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_new_leader_knows_that_a_stopped_worker_holds_an_export(cluster):
+    cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_REFUSED)
+    cluster.kill_workers_and_wait(0)
+    cluster.kill("coordinator", 0)
+    cluster.start_process("coordinator", 0)
+    cluster.wait_until_down(0)
+    assert "[night]" in cluster.run("nodes", "remove", "worker-0", expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_returning_worker_runs_more_than_100_cleanups(cluster):
+    cluster.kill_workers_and_wait(0)
+    cluster.run("unexport", "night")
+    for _ in range(101):
+        cluster.run("unexport", "other", "--older-than", "1d")
+    cluster.start()
+    wait_until(lambda: not list_export_directories(cluster), "the worker has removed its part")
+
+
+def test_restored_catalog_keeps_the_cleanups_of_ended_jobs(cluster, tmp_path):
+    cluster.kill_workers_and_wait(0)
+    cluster.run("unexport", "night")
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    restore_under_new_prefix(cluster, tmp_path / "backup")
+    wait_until(lambda: not list_export_directories(cluster), "the worker has removed its part")

@@ -1,0 +1,67 @@
+"""The prefixes of a token apply to paths with their symbolic links resolved."""
+
+import pytest
+
+from harness.clients import NamedClient
+from harness.exports import list_export_directories, list_exported_files, read_export, snapshot_files
+from harness.program import EXIT_REFUSED
+from harness.records import assert_same_records, make_records
+
+OWN_RECORDS, OTHER_RECORDS = make_records(1000, seed=1), make_records(1000, seed=2)
+
+
+@pytest.fixture
+def team(cluster):
+    cluster.put_bytes("fraud-1", OWN_RECORDS)
+    cluster.put_bytes("pay-1", OTHER_RECORDS)
+    return NamedClient(cluster, "writer", "fraud", "--read-prefix", "sorted-", "--write-prefix", "fraud-")
+
+
+@pytest.mark.parametrize("target", ["../pay-in", "../pay-in/part"])
+def test_import_follows_links_only_within_the_prefixes(cluster, team, target):
+    cluster.write_import_file(0, 0, "pay-in/part", OTHER_RECORDS)
+    directory = cluster.write_import_file(0, 0, "sorted-in/part", OWN_RECORDS).parent.with_name("fraud-in")
+    directory.mkdir()
+    (directory / "allowed").symlink_to("../sorted-in")
+    (directory / "denied").symlink_to(target)
+    for pattern in ("fraud-in", "fraud-in/denied", "fraud-*/d*"):
+        assert "token" in team.run("import", "fraud-2", "--glob", pattern, expected_exit_code=EXIT_REFUSED).stderr
+    team.run("import", "fraud-2", "--glob", "fraud-in/allowed")
+    assert_same_records(cluster.get_bytes("fraud-2"), OWN_RECORDS)
+
+
+def test_absolute_prefix_may_reach_its_root_through_a_link(cluster, tmp_path):
+    cluster.write_import_file(0, 0, "pay-in/part", OTHER_RECORDS)
+    root = cluster.write_import_file(0, 0, "fraud-in/part", OWN_RECORDS).parents[1]
+    (root / "fraud-link").symlink_to("pay-in")
+    (tmp_path / "root").symlink_to(root)
+    limits = ["--read-prefix", "fraud-", "--read-prefix", tmp_path / "root/fraud-"]
+    team = NamedClient(cluster, "writer", "absolute", *limits)
+    team.run("import", "fraud-2", "--glob", tmp_path / "root/fraud-link", expected_exit_code=EXIT_REFUSED)
+    team.run("import", "fraud-2", "--glob", tmp_path / "root/fraud-in")
+    assert_same_records(cluster.get_bytes("fraud-2"), OWN_RECORDS)
+
+
+def test_export_and_unexport_follow_links_only_within_the_prefixes(cluster, team):
+    cluster.run("export", "pay-1", "pay-out")
+    for root in list_export_directories(cluster, ""):
+        (root / "fraud-denied").symlink_to("pay-out")
+        (root / "fraud-out").mkdir()
+        (root / "fraud-allowed").symlink_to("fraud-out")
+    for command in (["unexport", "fraud-denied"], ["export", "fraud-1", "fraud-denied", "--replace"]):
+        assert "token" in team.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+    assert_same_records(read_export(list_export_directories(cluster, "pay-out")), OTHER_RECORDS)
+    team.run("export", "fraud-1", "fraud-allowed")
+    assert_same_records(read_export(list_export_directories(cluster, "fraud-out")), OWN_RECORDS)
+
+
+def test_backup_does_not_link_the_target_of_a_link_in_an_export(cluster, team):
+    cluster.run("export", "pay-1", "pay-out")
+    team.run("export", "fraud-1", "fraud-out")
+    directories = list_export_directories(cluster, "pay-out")
+    expected_files = snapshot_files(directories)
+    path = list_exported_files(list_export_directories(cluster, "fraud-out"))[0]
+    path.unlink()
+    path.symlink_to(list_exported_files(directories)[0])
+    team.run("export", "fraud-1", "fraud-out", "--replace", expected_exit_code=EXIT_REFUSED)
+    assert snapshot_files(directories) == expected_files
