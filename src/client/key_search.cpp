@@ -65,6 +65,11 @@ FoundRecords KeySearch::find_records(const KeyRange& range, int partition_index,
   for (Bound& bound : bounds) {
     bound.add_key(0, partition.first_key());
     bound.add_key(record_count - 1, partition.last_key());
+  }
+  // Every other bound is checked against the records, even if an index alone determines it.
+  std::vector<Bound*> inner_bounds;
+  for (Bound& bound : bounds) {
+    if (bound.min_count < bound.max_count) inner_bounds.push_back(&bound);
     for (const pb::KeyIndex& index : partition.key_indexes()) bound.add_key(index.first_record(), index.first_key());
   }
   for (const pb::KeyIndex& index : partition.key_indexes()) narrow_by_index(index, bounds, stop);
@@ -81,10 +86,11 @@ FoundRecords KeySearch::find_records(const KeyRange& range, int partition_index,
     }
   }
   FoundRecords found;
-  const bool is_whole_partition = start.max_count == 0 && end.min_count == record_count;
-  if (is_short(start, end) && !is_whole_partition) found.content = resolve_bounds(partition, bounds, stop);
-  for (Bound& bound : bounds) {
-    if (bound.min_count < bound.max_count) resolve_bounds(partition, {&bound, 1}, stop);
+  const bool is_whole_partition = inner_bounds.empty() && start.max_count == 0 && end.min_count == record_count;
+  if (is_short(start, end) && !is_whole_partition) {
+    found.content = resolve_bounds(partition, bounds, stop);
+  } else {
+    for (Bound* bound : inner_bounds) resolve_bounds(partition, {bound, 1}, stop);
   }
   found.range = {partition_index, start.min_count, subtract_saturating(end.min_count, start.min_count)};
   return found;

@@ -1,13 +1,17 @@
 #include "record/foreign_formats.h"
 
+#include <endian.h>
 #include <fmt/format.h>
 #include <isa-l/igzip_lib.h>
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <cmath>
+#include <cstring>
 #include <memory>
 #include <numeric>
+#include <set>
 #include <vector>
 
 #include "record/text_lines.h"
@@ -39,6 +43,7 @@ struct Signature {
 constexpr std::array kSignatures = {
     Signature{"zstd", 0, "\x28\xB5\x2F\xFD\0"sv, "\x1B"sv},
     Signature{"lz4", 0, "\x04\x22\x4D\x18\x40\x40"sv, "\xC2\xCF"sv},
+    Signature{"lz4", 0, "\x02\x21\x4C\x18\0\0\0\0"sv, "\0\0\0\xFF"sv},
     Signature{"xz", 0, "\xFD\x37zXZ\0"sv},
     Signature{"bzip2", 0, "BZh0\x31\x41\x59\x26\x53\x59"sv, "\xF0\xFF\xFF\xFF\xFF\xFF\xFF"sv},
     Signature{"zip", 0, "PK\x03\x04\0\0\0\0\0\0"sv, "\xC0\xFF\0\0\0\xFF"sv},
@@ -65,6 +70,57 @@ bool is_gzip(std::string_view head) {
          (state->block_state == ISAL_BLOCK_FINISH || state->total_out >= kMinOutputSize);
 }
 
+// A file of zstd or lz4 may begin with frames that have a magic number and a size, and that the decoder skips.
+std::string_view remove_skippable_frames(std::string_view head) {
+  std::array<std::uint32_t, 2> words{};
+  while (head.size() >= sizeof words) {
+    std::memcpy(words.data(), head.data(), sizeof words);
+    if (le32toh(words[0]) >> 4 != 0x184D2A5) break;
+    head.remove_prefix(std::min(head.size(), sizeof words + le32toh(words[1])));
+  }
+  return head;
+}
+
+// The V7 format has no magic number. Its header has the sum of its bytes in octal, with blanks in place of that field.
+bool has_tar_checksum(std::string_view head) {
+  constexpr std::size_t kHeaderSize = 512;
+  if (head.size() < kHeaderSize || head[kHeaderSize - 1] != 0) return false;
+  const auto sum_bytes = [](std::string_view bytes) {
+    return std::accumulate(bytes.begin(), bytes.end(), std::size_t{0},
+                           [](std::size_t sum, unsigned char byte) { return sum + byte; });
+  };
+  const std::string_view field = head.substr(148, 8);
+  std::size_t checksum = 0;
+  std::from_chars(field.begin() + std::min(field.find_first_not_of(' '), field.size()), field.end(), checksum, 8);
+  // These bytes are the mode, the owner, the size and the time, and the padding of the header.
+  return checksum == sum_bytes(head.substr(0, kHeaderSize)) - sum_bytes(field) + field.size() * ' ' &&
+         head.substr(100, 48).find_first_not_of("01234567 \0"sv) == std::string_view::npos &&
+         head.substr(500, 12).find_first_not_of('\0') == std::string_view::npos;
+}
+
+// Returns whether `head` is EBCDIC text with line ends elsewhere than at the ends of the records.
+bool has_misplaced_ebcdic_line_ends(std::string_view head, std::size_t record_size) {
+  constexpr std::size_t kMinLineCount = 12;
+  // A packed field can have such a byte too, but only at its own offsets.
+  constexpr std::size_t kMinOffsetCount = 8;
+  constexpr unsigned char kBlank = 0x40;
+  std::set<std::size_t> offsets;
+  std::set<unsigned char> line_ends;
+  std::size_t line_count = 0;
+  for (std::size_t index = 0; index < head.size(); ++index) {
+    const auto byte = static_cast<unsigned char>(head[index]);
+    if (byte >= kBlank || byte == '\r') continue;
+    if (byte != 0x15 && byte != 0x25) return false;
+    line_ends.insert(byte);
+    offsets.insert(index % record_size);
+    ++line_count;
+  }
+  const std::size_t text_count =
+      std::ranges::count_if(head, [](unsigned char byte) { return byte == kBlank || byte > 0x80; });
+  return line_count >= kMinLineCount && line_ends.size() == 1 && 2 * text_count >= head.size() &&
+         offsets.size() >= (offsets.contains(record_size - 1) ? 2 : kMinOffsetCount);
+}
+
 struct WideEncoding {
   std::string_view name;
   // Its size is that of a code unit.
@@ -80,12 +136,17 @@ constexpr std::array kWideEncodings = {
 bool is_wide_text(std::string_view head, const WideEncoding& encoding) {
   const std::size_t unit_size = encoding.byte_order_mark.size();
   std::string ascii_text;
+  std::size_t null_count = 0;
   for (std::size_t offset = 0; offset + unit_size <= head.size(); offset += unit_size) {
     const std::string_view unit = head.substr(offset, unit_size);
     const auto low_byte = static_cast<unsigned char>(unit[encoding.low_byte_index]);
     const std::size_t zero_count = std::ranges::count(unit, '\0');
-    if (low_byte < 0x80 && zero_count == unit_size - (low_byte == 0 ? 0 : 1)) ascii_text += static_cast<char>(low_byte);
+    null_count += zero_count == unit_size ? 1 : 0;
+    if (low_byte != 0 && low_byte < 0x80 && zero_count == unit_size - 1) ascii_text += static_cast<char>(low_byte);
   }
+  // Text can have a few fields of low-values.
+  constexpr std::size_t kMinCharactersPerNull = 8;
+  if (null_count * kMinCharactersPerNull > ascii_text.size()) return false;
   constexpr std::size_t kMaxUnitsPerAsciiCharacter = 4;
   if (ascii_text.size() * kMaxUnitsPerAsciiCharacter * unit_size < head.size() || !is_plain_text(ascii_text)) {
     return false;
@@ -134,8 +195,11 @@ std::optional<std::string> find_length_prefixes(std::string_view head, std::size
   if (length == 0) return std::nullopt;
   // In a blocked file, the first word is the length of a block of records.
   const std::string_view first_block = head.substr(0, length).substr(kDescriptorSize);
+  // That word shifts the records, unless it is a field that the second record has too.
+  const bool is_field = record_size + kDescriptorSize <= head.size() && read_descriptor_word(head, record_size) != 0;
+  const std::size_t block_stride = is_field ? record_size : std::gcd(record_size, kDescriptorSize);
   if (!has_descriptor_chain(head, record_size, 0) && !has_descriptor_chain(head, record_size, kDescriptorSize) &&
-      !has_descriptor_chain(first_block, record_size, 0)) {
+      !has_descriptor_chain(first_block, block_stride, 0)) {
     return std::nullopt;
   }
   return fmt::format(
@@ -147,11 +211,14 @@ std::optional<std::string> find_length_prefixes(std::string_view head, std::size
 }  // namespace
 
 std::optional<std::string> find_container_format(std::string_view file_head) {
+  const std::string_view head = remove_skippable_frames(file_head);
   const auto* const signature =
-      std::ranges::find_if(kSignatures, [&](const Signature& candidate) { return candidate.matches(file_head); });
-  if (signature == kSignatures.end() && !is_gzip(file_head)) return std::nullopt;
-  return fmt::format("data in {} format; extract the records first",
-                     signature != kSignatures.end() ? signature->name : "gzip");
+      std::ranges::find_if(kSignatures, [&](const Signature& candidate) { return candidate.matches(head); });
+  std::string_view name = signature != kSignatures.end() ? signature->name : "";
+  if (is_gzip(file_head)) name = "gzip";
+  if (has_tar_checksum(file_head)) name = "tar";
+  if (name.empty()) return std::nullopt;
+  return fmt::format("data in {} format; extract the records first", name);
 }
 
 std::optional<std::string> find_foreign_encoding(std::string_view head, std::size_t record_size) {
@@ -162,6 +229,9 @@ std::optional<std::string> find_foreign_encoding(std::string_view head, std::siz
     if (!is_wide_text(head, encoding)) continue;
     return fmt::format("{} text{}; convert it to a single-byte encoding", encoding.name,
                        head.starts_with(encoding.byte_order_mark) ? " with a byte order mark (BOM)" : "");
+  }
+  if (has_misplaced_ebcdic_line_ends(head, record_size)) {
+    return fmt::format("lines of EBCDIC text whose size, with the line end, is not record_size={}", record_size);
   }
   return find_length_prefixes(head, record_size);
 }

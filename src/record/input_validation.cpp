@@ -23,11 +23,14 @@ std::string_view get_binary_hint(const InputLayout& layout) {
 // `text` starts at the record.
 [[noreturn]] void throw_unterminated_record(std::string_view name, const InputLayout& layout,
                                             std::uint64_t record_index, std::string_view text) {
-  throw InvalidRecordError(
-      "{}: record {} (record_index={}, offset={}) does not end with a line terminator at record_size={} (likely cause: "
-      "{}){}",
-      name, record_index + 1, record_index, layout.header_bytes + record_index * layout.record_size, layout.record_size,
-      describe_unterminated_line(text, layout.record_size, record_index == 0), get_binary_hint(layout));
+  const std::string_view terminator = find_line_terminator(text);
+  const bool is_terminated =
+      !terminator.empty() && text.size() >= layout.record_size && text[layout.record_size - 1] == terminator.back();
+  throw InvalidRecordError("{}: record {} (record_index={}, offset={}) {} at record_size={} (likely cause: {}){}", name,
+                           record_index + 1, record_index, layout.header_bytes + record_index * layout.record_size,
+                           is_terminated ? "consists of several lines" : "does not end with a line terminator",
+                           layout.record_size, describe_unterminated_line(text, layout.record_size, record_index == 0),
+                           get_binary_hint(layout));
 }
 
 // Checks the first bytes of an input, and returns its line terminator, or nothing for binary records. `header_start`
@@ -41,14 +44,16 @@ std::string inspect_head(std::string_view name, const InputLayout& layout, std::
     throw InvalidRecordError("{} cannot be read from record 1 (record_index=0) on: it holds {}{}", name, *format,
                              get_binary_hint(layout));
   }
-  if (layout.format != pb::lines && !is_text_with_lines(head, layout.record_size)) return {};
+  const bool is_text = is_text_with_lines(head, layout.record_size) || has_lines_with_low_values(head);
+  if (layout.format != pb::lines && !is_text) return {};
   // The end of the first record counts most, since binary fields may precede it.
   const std::string_view first_record = head.substr(0, layout.record_size);
   std::string_view terminator = first_record.ends_with("\r\n") ? "\r\n" : "\n";
   if (!first_record.ends_with('\n')) terminator = find_line_terminator(head);
   // A single line shows its terminator only by the size that it lacks.
   if (terminator.empty()) terminator = head.size() + 2 == layout.record_size ? "\r\n" : "\n";
-  if (const auto index = find_unterminated_record(head, 0, layout.record_size, terminator)) {
+  const std::string_view whole_records = head.substr(0, round_down(head.size(), layout.record_size));
+  if (const auto index = find_unterminated_record(whole_records, 0, layout.record_size, terminator, is_text)) {
     throw_unterminated_record(name, layout, *index, head.substr(*index * layout.record_size));
   }
   return std::string(terminator);
@@ -68,6 +73,19 @@ std::string_view find_missing_terminator(std::string_view name, const InputLayou
     }
   }
   throw InvalidRecordError("{}: {}", name, describe_partial_record(size, layout.record_size, head, tail));
+}
+
+// Returns whether `head` could be the start of a line that is longer than it.
+bool may_start_long_line(const InputLayout& layout, std::string_view head) {
+  return layout.format == pb::auto_detect && head.size() >= kMinHeadSize && find_line_terminator(head).empty() &&
+         is_plain_text(head);
+}
+
+// `tail` ends an input for which may_start_long_line() holds.
+void refuse_long_lines(std::string_view name, const InputLayout& layout, std::string_view tail) {
+  if (!is_plain_text(tail) || find_line_terminator(tail).empty()) return;
+  throw InvalidRecordError("{}: record 1 (record_index=0) starts a line of text that is longer than record_size={}{}",
+                           name, layout.record_size, get_binary_hint(layout));
 }
 
 std::string describe_file(const InputFile& file) {
@@ -112,7 +130,7 @@ void InputFile::add_missing_terminator(MutableBytes records, std::uint64_t offse
 void InputFile::check_lines(Bytes records, std::uint64_t offset) const {
   if (line_terminator.empty()) return;
   const std::optional<std::uint64_t> found_index = find_unterminated_record(
-      view_as_text(records), offset - layout.header_bytes, layout.record_size, line_terminator);
+      view_as_text(records), offset - layout.header_bytes, layout.record_size, line_terminator, is_text);
   if (!found_index) return;
   const std::uint64_t index = bisect_unterminated_record(*this, *found_index);
   throw_unterminated_record(
@@ -133,11 +151,13 @@ InputFile inspect_input_file(const std::filesystem::path& path, std::uint64_t si
   const std::string header_start =
       layout.header_bytes > 0 ? io::read_file_range(path, 0, std::min(layout.header_bytes, kMinHeadSize)) : "";
   file.line_terminator = inspect_head(describe_file(file), layout, header_start, head);
-  if (has_partial_record) {
-    const std::size_t tail_size = std::min(records_size, kPartialRecordContextSize);
-    find_missing_terminator(describe_file(file), layout, file.line_terminator, records_size, head,
-                            read_records(file, records_size - tail_size, tail_size));
-  }
+  file.is_text = !file.line_terminator.empty() && is_text_with_lines(head, layout.record_size);
+  const bool may_have_long_lines = may_start_long_line(layout, head);
+  if (!has_partial_record && !may_have_long_lines) return file;
+  const std::size_t tail_size = std::min(records_size, kPartialRecordContextSize);
+  const std::string tail = read_records(file, records_size - tail_size, tail_size);
+  find_missing_terminator(describe_file(file), layout, file.line_terminator, records_size, head, tail);
+  if (may_have_long_lines) refuse_long_lines(describe_file(file), layout, tail);
   return file;
 }
 
@@ -154,9 +174,11 @@ void InputStreamChecker::check_bytes(Bytes bytes) {
   if (size_ == 0) {
     head_ = text.substr(0, get_head_size(layout_.record_size));
     line_terminator_ = inspect_head(name_, layout_, header_start_, head_);
+    // A head that ends within a record is the whole stream, and finish() describes that record.
+    is_text_ = head_.size() % layout_.record_size == 0 && is_text_with_lines(head_, layout_.record_size);
   }
   if (!line_terminator_.empty()) {
-    if (const auto index = find_unterminated_record(text, size_, layout_.record_size, line_terminator_)) {
+    if (const auto index = find_unterminated_record(text, size_, layout_.record_size, line_terminator_, is_text_)) {
       const std::size_t start = std::max(*index * layout_.record_size, size_) - size_;
       throw_unterminated_record(name_, layout_, *index, text.substr(start, get_head_size(layout_.record_size)));
     }
@@ -167,7 +189,9 @@ void InputStreamChecker::check_bytes(Bytes bytes) {
 }
 
 std::string InputStreamChecker::finish() const {
-  return std::string(find_missing_terminator(name_, layout_, line_terminator_, size_, head_, tail_));
+  std::string terminator(find_missing_terminator(name_, layout_, line_terminator_, size_, head_, tail_));
+  if (may_start_long_line(layout_, head_)) refuse_long_lines(name_, layout_, tail_);
+  return terminator;
 }
 
 }  // namespace pipesort::record

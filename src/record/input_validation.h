@@ -35,6 +35,8 @@ struct InputFile {
   std::uint64_t size = 0;
   // Empty unless the records are lines.
   std::string line_terminator;
+  // The lines have no binary fields, so none may contain a line break before its end.
+  bool is_text = false;
 
   std::uint64_t get_trailer_offset() const { return size - layout.trailer_bytes; }
   std::uint64_t get_record_count() const;
@@ -70,6 +72,7 @@ class InputStreamChecker {
   const InputLayout layout_;
   const std::string header_start_;
   std::string line_terminator_;
+  bool is_text_ = false;
   std::uint64_t size_ = 0;
   std::string head_;
   std::string tail_;

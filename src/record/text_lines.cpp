@@ -10,6 +10,8 @@
 namespace pipesort::record {
 namespace {
 
+constexpr std::size_t kManyLinesCount = 12;
+
 bool is_control_character(unsigned char character) {
   return character < ' ' ? character != '\t' && character != '\n' && character != '\f' && character != '\r'
                          : character == 0x7F;
@@ -44,7 +46,6 @@ bool is_text_with_lines(std::string_view head, std::size_t record_size) {
   const std::size_t line_count = std::ranges::count(text, terminator.back());
 
   // Many lines prove text in any encoding that extends ASCII, even with a stray control character.
-  constexpr std::size_t kManyLinesCount = 12;
   constexpr std::size_t kMinLinesPerControlCharacter = 16;
   if (line_count >= kManyLinesCount) {
     const std::size_t control_count = std::ranges::count_if(text, is_control_character);
@@ -58,6 +59,15 @@ bool is_text_with_lines(std::string_view head, std::size_t record_size) {
   if (line_count >= kFewLinesCount) return true;
   if (line_count >= 2 && (text.ends_with(terminator) || text.size() >= kLongTextSize)) return true;
   return text.size() >= record_size && !find_unterminated_record(text, 0, record_size, terminator);
+}
+
+bool has_lines_with_low_values(std::string_view head) {
+  const std::optional<std::size_t> line_size = find_line_size(head);
+  // A zero before the line feed suggests the integer 10.
+  if (!line_size || head.size() < kManyLinesCount * *line_size || head[*line_size - 2] == 0) return false;
+  std::string text(head);
+  std::erase(text, '\0');
+  return 2 * text.size() >= head.size() && is_text_with_lines(text, *line_size);
 }
 
 std::string_view find_line_terminator(std::string_view head) {
@@ -84,9 +94,14 @@ std::string describe_line_size(std::string_view head, std::size_t line_size) {
 }
 
 std::optional<std::uint64_t> find_unterminated_record(std::string_view bytes, std::uint64_t offset,
-                                                      std::size_t record_size, std::string_view terminator) {
-  for (std::size_t index = record_size - 1 - offset % record_size; index < bytes.size(); index += record_size) {
-    if (bytes[index] != terminator.back()) return (offset + index) / record_size;
+                                                      std::size_t record_size, std::string_view terminator,
+                                                      bool is_text) {
+  for (std::size_t start = 0, last = record_size - 1 - offset % record_size; start < bytes.size();
+       start = last + 1, last += record_size) {
+    if ((last < bytes.size() && bytes[last] != terminator.back()) ||
+        (is_text && bytes.find(terminator.back(), start) < last)) {
+      return (offset + last) / record_size;
+    }
   }
   return std::nullopt;
 }

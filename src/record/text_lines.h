@@ -20,6 +20,9 @@ bool is_plain_text(std::string_view head);
 // control characters 29 times as often as line feeds, so they do not qualify by chance.
 bool is_text_with_lines(std::string_view head, std::size_t record_size);
 
+// Returns whether `head` has many lines of one size that are text except for low-values, which are zero bytes.
+bool has_lines_with_low_values(std::string_view head);
+
 // Returns the terminator of the first line of `head`: LF, CRLF or CR. Empty if it has none.
 std::string_view find_line_terminator(std::string_view head);
 
@@ -29,10 +32,11 @@ std::optional<std::size_t> find_line_size(std::string_view head);
 // Describes the lines of `head`, which have `line_size` bytes, and the option that fits them.
 std::string describe_line_size(std::string_view head, std::size_t line_size);
 
-// Returns the index of the first record whose last byte lies in `bytes` and is not that of `terminator`. `bytes` start
-// `offset` bytes after the start of record 0.
+// Returns the index of the first record whose last byte lies in `bytes` and is not that of `terminator`, or, if
+// `is_text`, that has that byte before its end. `bytes` start `offset` bytes after the start of record 0.
 std::optional<std::uint64_t> find_unterminated_record(std::string_view bytes, std::uint64_t offset,
-                                                      std::size_t record_size, std::string_view terminator);
+                                                      std::size_t record_size, std::string_view terminator,
+                                                      bool is_text = false);
 
 // Returns the likely reason for which a record lacks its terminator. `text` starts at that record.
 std::string describe_unterminated_line(std::string_view text, std::size_t record_size, bool is_first_record);

@@ -26,8 +26,11 @@ io::DiskRequest make_read_request(std::shared_ptr<io::File> file, std::uint64_t 
 
 record::InputFile describe_lines(const pb::ImportedFile& imported, std::size_t record_size) {
   const pb::LineLayout& lines = imported.lines();
-  return {
-      imported.path(), {record_size, lines.header_bytes(), lines.trailer_bytes()}, imported.size(), lines.terminator()};
+  return {imported.path(),
+          {record_size, lines.header_bytes(), lines.trailer_bytes()},
+          imported.size(),
+          lines.terminator(),
+          lines.is_text()};
 }
 
 }  // namespace

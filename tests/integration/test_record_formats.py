@@ -42,6 +42,13 @@ def add_length_prefix(record):
     return struct.pack(">HH", len(record) + 4, 0) + record
 
 
+def make_v7_archive():
+    header = bytearray(tarfile.TarInfo("a").tobuf(tarfile.USTAR_FORMAT)[:257].ljust(512, b"\0"))
+    header[148:156] = b" " * 8
+    header[148:155] = b"%06o\0" % sum(header)
+    return pad_to_records(bytes(header))
+
+
 LINES = make_lines(1000)
 TEXT = b"".join(LINES)
 LONG_LINE = b"x" * 100 + b"\n"
@@ -65,6 +72,22 @@ BAD_FILES = {
     "utf-32": (TEXT.decode().encode("utf-32-le"), ["UTF-32LE"]),
     "rdw": (b"".join(add_length_prefix(make_records(1, seed=seed)) for seed in range(25)), ["RDW"]),
     "variable-rdw": (b"".join(add_length_prefix(b"\xf1" * size) for size in [50, 120, 88, 126] * 30), ["RDW"]),
+    "two-lines-in-each-record": (b"".join(make_lines(1000, 50)), ["several lines", "--record-size 50"]),
+    "two-lines-in-one-record": (
+        replace_lines(LINES, {500: make_lines(1, 40)[0] + make_lines(1, 60)[0]}),
+        ["record_index=500,", "40 bytes"],
+    ),
+    "low-values": (replace_lines(make_lines(1000, 101), {5: bytes(12) + LONG_LINE[12:]}), ["--record-size 101"]),
+    "utf-16-with-null": (replace_lines(LINES, {5: b"\0" + LINES[5][1:]}).decode().encode("utf-16-le"), ["UTF-16LE"]),
+    "very-long-lines": (b"".join(make_lines(5, 20_000)), ["longer than record_size=100"]),
+    "ebcdic-lines": (b"".join(make_lines(100, 101)).decode().replace("\n", "\x85").encode("cp037"), ["EBCDIC"]),
+    "blocked-rdw": (add_length_prefix(add_length_prefix(b"\xf1" * 96) * 279) * 25, ["RDW"]),
+    "zstd-after-skippable-frame": (
+        pad_to_records(struct.pack("<III", 0x184D2A50, 4, 9) + b"\x28\xb5\x2f\xfd\x00\x58\x01\x00\x00"),
+        ["zstd"],
+    ),
+    "legacy-lz4": (pad_to_records(struct.pack("<II", 0x184C2102, 2) + b"\x10a"), ["lz4"]),
+    "v7-tar": (make_v7_archive(), ["tar format"]),
     "gzip": (pad_to_records(gzip.compress(TEXT)), ["gzip"]),
     "gzip-of-random-bytes": (pad_to_records(gzip.compress(make_records(1000))), ["gzip"]),
     "bzip2": (pad_to_records(bz2.compress(TEXT)), ["bzip2"]),
@@ -127,6 +150,20 @@ def test_every_reader_of_an_import_checks_its_lines(cluster, tmp_path):
     replicated_import = ["import", "copied", "--glob", "feed", "--replicas", 2]
     for arguments in (["verify", "input"], ["export", "input", "out"], ["get", "input", "-"], replicated_import):
         assert "record_index=500," in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
+
+
+def test_mainframe_records_with_binary_fields_are_accepted(cluster):
+    generator = random.Random(1)
+    for _ in range(100):
+        field_sizes = [generator.randint(1, 8) for _ in range(generator.randint(0, 4))]
+        prefix = generator.choice([b"", struct.pack(">HH", 100, 0), struct.pack(">HHHH", 999, 0, 100, 0)])
+        suffix = generator.choice([b"", b"\x15", b"\x25", struct.pack(">I", 10)])
+        data = b""
+        for _ in range(generator.choice([3, 30, 300])):
+            packed = [f"{generator.randrange(10 ** (2 * size - 1)):0{2 * size - 1}}c" for size in field_sizes]
+            record = prefix + f"{generator.randrange(10**16):016}".encode("cp037") + bytes.fromhex("".join(packed))
+            data += record.ljust(100 - len(suffix), b"\x40") + suffix
+        assert_sorted(cluster, "sort-file", data, data, 100)
 
 
 def test_each_file_is_checked(cluster):

@@ -81,6 +81,7 @@ pb::ListedFile inspect_match(const std::string& path, const pb::Replica& replica
   if (!file.line_terminator.empty()) {
     pb::LineLayout& lines = *listed.mutable_file()->mutable_lines();
     lines.set_terminator(file.line_terminator);
+    lines.set_is_text(file.is_text);
     lines.set_header_bytes(layout.header_bytes);
     lines.set_trailer_bytes(layout.trailer_bytes);
   }

@@ -1,0 +1,18 @@
+# F-10: Blocked RDW files, `pzstd` files and V7 archives were sorted as records
+
+**Found by.** An independent tester of the user's commands, which is a model.
+
+**Symptom.** Each was accepted if its size was a multiple of the record size.
+
+**Cause.** A chain of descriptor words at the record size counted as no evidence, although the block's word had shifted
+it. The other two formats have no known magic number at their start.
+
+**Fix.** The chain inside a block is weighed against all offsets that the shift allows. Skippable frames are skipped, a
+tar header is recognized by its checksum, and the legacy format of lz4 by its magic number. Little-endian length
+prefixes are still not recognized.
+
+**Cost.** None that was measured; only the head of a file is read.
+
+**Tests.** The cases `blocked-rdw`, `zstd-after-skippable-frame`, `legacy-lz4` and `v7-tar`, which fail on 0.4.1.
+`InputValidationTest` and `test_mainframe_records_with_binary_fields_are_accepted` show that random and mainframe
+records pass.

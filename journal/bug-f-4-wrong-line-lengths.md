@@ -1,0 +1,21 @@
+# F-4: Lines of the wrong length were sorted as garbage
+
+**Found by.** An independent tester of the user's commands, which is a model.
+
+**Symptom.** Lines of 50 bytes were sorted in pairs at a record size of 100. One field of low-values made a file of
+101-byte lines count as binary. Both exited with 0.
+
+**Cause.** Only the last byte of each record was checked, and zero bytes counted as evidence against text.
+
+**Fix.** If the head of a file is text, a record may have no other line break. The manifest stores that decision, so
+datasets that 0.4.1 has imported stay readable. Many lines of one size that are text except for zero bytes count as
+lines, and so does UTF-16 with a few null characters.
+
+Forbidding inner line breaks under `--record-format lines` in general was rejected, since binary fields may contain
+them.
+
+**Cost.** One `memchr` for each record of a text file. Records that consist of several lines need `--record-format
+binary`.
+
+**Tests.** The cases `two-lines-*`, `low-values` and `utf-16-with-null` of
+`test_file_that_divides_into_records_by_chance_is_refused`, which fail on 0.4.1.
