@@ -39,6 +39,16 @@ class Context {
   // Prints the command's one result on stdout: `json` with --json, and otherwise `text`. Throws IoError.
   void print_result(const std::string& json, const std::string& text);
   void print_result(const google::protobuf::Message& message, const std::string& text);
+  // Like print_result(), for a command that has taken effect. It throws UnavailableError, because the exit code of a
+  // failure would deny that effect.
+  template <typename Document>
+  void print_committed_result(const Document& document, const std::string& text) {
+    try {
+      print_result(document, text);
+    } catch (const IoError& error) {
+      throw UnavailableError("{}; that does not undo the command", error.what());
+    }
+  }
 
   // Prints the error on stderr, and with --json on stdout too unless a result is already there.
   void print_error(int exit_code, const std::string& message);

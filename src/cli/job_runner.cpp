@@ -25,17 +25,6 @@ std::string format_job_hint(const std::string& job_id) {
   return fmt::format("job {0} may be running; use 'pipesort wait {0}' or 'pipesort cancel {0}'", job_id);
 }
 
-// A job that takes effect must not end with the exit code of a failure.
-void print_job_result(Context& context, const pb::JobStatus& status, const std::string& text) {
-  try {
-    context.print_result(status, text);
-  } catch (const IoError& error) {
-    if (!may_succeed(status)) throw;
-    throw UnavailableError("{}; job {} has state={}", error.what(), status.job_id(),
-                           pb::JobStatus::State_Name(status.state()));
-  }
-}
-
 // Returns call(), whose failure to get an answer says nothing about the job.
 template <typename Call>
 pb::JobStatus call_with_job_hint(const std::string& job_id, const Call& call) {
@@ -98,7 +87,7 @@ void run_job(Context& context, const JobArguments& arguments) {
     const bool was_finished = client::is_job_finished(status);
     if (is_repeated && was_finished && has_attached) return report_job(context, status);
     if (is_repeated && was_finished) ProgressLine(context.is_quiet()).print_notice(format_finished_job_notice(status));
-    if (arguments.detach && may_succeed(status)) return print_job_result(context, status, status.job_id() + "\n");
+    if (arguments.detach && may_succeed(status)) return context.print_committed_result(status, status.job_id() + "\n");
     const pb::JobStatus final_status = follow_job(context, status);
     // The input of a job that was running already may have changed since. The next submission checks that.
     const bool needs_check = is_repeated && !was_finished && final_status.state() == pb::JobStatus::succeeded;
@@ -149,7 +138,8 @@ pb::JobStatus follow_job(Context& context, const pb::JobStatus& initial_status) 
 }
 
 void report_job(Context& context, const pb::JobStatus& status) {
-  print_job_result(context, status, format_job_result(status));
+  if (may_succeed(status)) return context.print_committed_result(status, format_job_result(status));
+  context.print_result(status, format_job_result(status));
   if (status.state() == pb::JobStatus::cancelled) throw CancelledError("job {} was cancelled", status.job_id());
   if (status.state() == pb::JobStatus::failed) {
     throw Error(get_failure_code(status.error()), "job {} failed: {}{}", status.job_id(), status.error().message(),

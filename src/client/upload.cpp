@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
 #include "client/api_client.h"
 #include "client/transfer.h"
@@ -91,6 +92,18 @@ class Uploader {
     total_size ? upload_in_parallel(*total_size / layout_.record_size, stop) : upload_sequentially(stop);
     finish_oldest_files(/*max_unfinished_count=*/0, stop);
     return std::move(files_);
+  }
+
+  // New files leave an unreachable worker out, so only a probe can find that it has returned. Thread-safe.
+  void probe_omitted_workers() {
+    const storage::StorageContext& context = transfer_.get_context();
+    const MutexLock lock(mutex_);
+    std::erase_if(omitted_addresses_,
+                  [&](const std::string& address) { return !context.peers->is_unreachable(address); });
+    for (const std::string& address : omitted_addresses_) {
+      context.peers->start_call({.address = address, .method_id = storage::kProbeMethodId}, context.failure_timeout, {},
+                                [](const std::exception_ptr&, const net::RpcResponse&) {});
+    }
   }
 
  private:
@@ -200,13 +213,18 @@ class Uploader {
                                         buffer_count, stop);
   }
 
-  std::unique_ptr<storage::FileWriter> create_writer(const pb::DataFile& file) const {
+  std::unique_ptr<storage::FileWriter> create_writer(const pb::DataFile& file) {
     const storage::StorageContext& context = transfer_.get_context();
     std::vector<storage::ReplicaTarget> targets = storage::get_replica_targets(file, addresses_);
     // Otherwise each file would wait for the failure timeout. The job adds the missing replicas before it commits.
     const auto is_unreachable = [&](const storage::ReplicaTarget& target) {
       return context.peers->is_unreachable(target.address);
     };
+    for (const storage::ReplicaTarget& target : targets) {
+      const MutexLock lock(mutex_);
+      if (is_unreachable(target)) omitted_addresses_.insert(target.address);
+    }
+    probe_omitted_workers();
     if (!std::ranges::all_of(targets, is_unreachable)) std::erase_if(targets, is_unreachable);
     return std::make_unique<storage::FileWriter>(
         context, storage::DataFileInfo{dataset_id_, file.id(), layout_.record_size, file.record_count()}, targets);
@@ -239,6 +257,7 @@ class Uploader {
   // Files whose records have all been appended, oldest first, and their allocated size. Guarded by mutex_.
   std::deque<UnfinishedFile> unfinished_files_ GUARDED_BY(mutex_);
   std::uint64_t unfinished_bytes_ GUARDED_BY(mutex_) = 0;
+  std::set<std::string> omitted_addresses_ GUARDED_BY(mutex_);
 };
 
 // Returns a request without files.
@@ -293,17 +312,17 @@ void add_source_paths(const std::vector<std::string>& paths, pb::PutRequest& req
     request.add_source_paths(fmt::format("path_count={} crc32={:08x}", paths.size(), crc));
 }
 
-// Ends the part that the client of `request` has in `job`, and returns the job's latest known status. A job that
-// another client has submitted or completed continues. The upload's own error matters more than a failure to cancel,
-// after which the job ends by its timeout.
-pb::JobStatus abandon_upload(ApiClient& api, const pb::JobRequest& request, pb::JobStatus job) {
+// Updates `job`, and returns whether this call has cancelled it. A job that another client has submitted or completed
+// continues. The upload's own error matters more than a failure to cancel, after which the job ends by its timeout.
+bool try_cancel_own_job(ApiClient& api, const pb::JobRequest& request, pb::JobStatus& job) {
   try {
     job = api.get_job(job.job_id());
-    if (is_submitted_with(job, request) && !job.is_upload_complete()) job = api.cancel_job(job.job_id());
+    if (is_job_finished(job) || !is_submitted_with(job, request) || job.is_upload_complete()) return false;
+    job = api.cancel_job(job.job_id());
   } catch (const Error& error) {
     spdlog::warn("put_not_cancelled job_id={} error={}", quote_log_value(job.job_id()), quote_log_value(error.what()));
   }
-  return job;
+  return job.state() == pb::JobStatus::cancelled;
 }
 
 }  // namespace
@@ -334,11 +353,11 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
   const auto upload_records = [&] {
     Transfer transfer(transport, layout.record_size, options.on_progress);
     transfer.set_total_bytes(request.put().expected_bytes());
+    Uploader uploader(api, transfer, status.job_id(), listing, layout, expectation);
     std::vector<pb::DataFile> files;
-    const auto upload = [&](const std::stop_token& upload_stop) {
-      files = Uploader(api, transfer, status.job_id(), listing, layout, expectation).upload(upload_stop);
-    };
+    const auto upload = [&](const std::stop_token& upload_stop) { files = uploader.upload(upload_stop); };
     const auto keep_alive = [&](const std::stop_token& call_stop) {
+      uploader.probe_omitted_workers();
       api.allocate_put_files(status.job_id(), {}, call_stop);
     };
     run_with_keep_alive(upload, kKeepAliveInterval, keep_alive, stop);
@@ -352,10 +371,9 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
   try {
     if (!status.is_upload_complete()) commit = upload_records();
   } catch (const Error&) {
-    status = abandon_upload(api, request, status);
+    if (try_cancel_own_job(api, request, status)) throw;
     // The workers cancel the writes of a job that has ended, so the job's own error is the cause.
-    if (status.state() == pb::JobStatus::failed) return status;
-    if (status.state() == pb::JobStatus::cancelled) throw;
+    if (status.has_error()) return status;
     if (stop.stop_requested()) throw UnavailableError("interrupted; job {} was not cancelled", status.job_id());
     if (!status.is_upload_complete()) throw;
     if (!get_total_size(listing.inputs)) {

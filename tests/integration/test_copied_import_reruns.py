@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 import uuid
 
 import pytest
@@ -131,3 +132,49 @@ def test_hung_import_root_does_not_fail_a_rerun(start_cluster, tmp_path):
         command = import_night(cluster)
         daemon.send_signal(signal.SIGSTOP)
         assert cluster.run_json(*command)["job_id"] == command[-1]
+
+
+@pytest.mark.parametrize("options", [["--parity"], []], ids=["copied", "in-place"])
+def test_old_files_of_a_returned_worker_do_not_outdate_an_import_with_a_count(start_cluster, options):
+    cluster = start_cluster(nodes=4, disks=1, failure_timeout="2s")
+    old_path = cluster.write_import_file(3, 0, "night/part-5", make_records(10))
+    cluster.kill_workers_and_wait(3)
+    cluster.run("nodes", "drain", "worker-3")
+    deliver_files(cluster, "night")
+    command = ["import", "raw", "--glob", "night/part-*", "--expect-files", 6, "--job-id", "import", *options]
+    cluster.run(*command)
+    cluster.start()
+    cluster.run(*command)
+    old_path.write_bytes(make_records(20))
+    assert "changed on worker worker-3" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_old_files_of_a_returned_worker_do_not_replace_the_copy(start_cluster):
+    cluster = start_cluster(nodes=4, disks=1, failure_timeout="2s")
+    for index in range(6):
+        cluster.write_import_file(3, 0, f"night/part-{index}", make_records(1))
+    cluster.kill_workers_and_wait(3)
+    cluster.run("nodes", "remove", "worker-3", "--force")
+    paths = deliver_files(cluster, "night")
+    expected_records = read_files(paths)
+    command = import_night(cluster)
+    for path in paths:
+        path.unlink()
+    cluster.start()
+    assert "without worker worker-3" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+    assert_same_records(cluster.get_bytes("raw"), expected_records)
+
+
+def test_reruns_during_the_deletion_of_the_files_keep_the_copy(cluster):
+    paths = [cluster.write_import_file(0, 0, f"night/part-{index}", make_records(1)) for index in range(1000)]
+    expected_records = read_files(paths)
+    command = import_night(cluster)
+    while paths:
+        rerun = cluster.spawn(*command)
+        while paths and rerun.process.poll() is None:
+            paths.pop().unlink()
+            # Spreads the deletions over the rerun.
+            time.sleep(0.001)
+        assert rerun.wait(expected_exit_code=None).exit_code in (0, EXIT_REFUSED), rerun.stderr
+    assert cluster.run_json(*command)["job_id"] == command[-1]
+    assert_same_records(cluster.get_bytes("raw"), expected_records)

@@ -174,10 +174,17 @@ def test_client_that_is_revoked_while_it_waits_leaves_the_outcome_unknown(busy_c
     busy_cluster.run("wait", "job")
 
 
-def test_job_whose_result_cannot_be_printed_does_not_count_as_failed(cluster):
+def test_command_whose_result_cannot_be_printed_does_not_count_as_failed(cluster, tmp_path):
+    commands = [
+        ["generate", "data", "--records", 10],
+        ["get", "data", tmp_path / "data"],
+        ["rm", "data"],
+        ["sort-file", tmp_path / "data", tmp_path / "sorted"],
+    ]
     with open("/dev/full", "w") as full_device:
-        cluster.spawn("generate", "data", "--records", 10, stdout=full_device).wait(EXIT_UNAVAILABLE)
-    assert "data" in cluster.list_datasets()
+        for command in commands:
+            cluster.spawn(*command, "--json", stdout=full_device).wait(EXIT_UNAVAILABLE)
+    assert (tmp_path / "sorted").stat().st_size == 1000 and cluster.list_datasets() == {}
 
 
 def test_rm_removes_a_generation_that_is_published_while_it_runs(cluster):

@@ -122,3 +122,12 @@ def test_job_id_of_another_client_does_not_refuse_the_nightly_job(cluster):
     assert_same_records(cluster.get_bytes("history"), sort_records(BASE + FEED))
     repetition = other_team.run("sort", "feed", "fraud-night", "--job-id", "night", "--retry-failed", "--json")
     assert repetition.parse_json()["job_id"] == "night"
+
+
+def test_repeated_sort_is_outdated_by_an_input_that_was_replaced_before_its_removal(cluster):
+    cluster.put_bytes("raw", BASE)
+    command = ["sort", "raw", "sorted", "--job-id", "before-correction"]
+    cluster.run(*command)
+    cluster.put_bytes("raw", FEED, "--replace")
+    cluster.run("rm", "raw")
+    assert "its input raw has been replaced" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr

@@ -30,9 +30,10 @@ void run_get(Context& context, const client::DownloadOptions& options) {
     throw InvalidInputError("--json and FILE={} both need stdout", options.output_path);
   const record::Tally tally = download_with_progress(context, options);
   if (uses_stdout) return;
-  context.print_result(format_json(Json{{"record_count", tally.record_count}, {"checksum", tally.format_checksum()}}),
-                       fmt::format("wrote {} records to {}, checksum {}\n", tally.record_count, options.output_path,
-                                   tally.format_checksum()));
+  context.print_committed_result(
+      format_json(Json{{"record_count", tally.record_count}, {"checksum", tally.format_checksum()}}),
+      fmt::format("wrote {} records to {}, checksum {}\n", tally.record_count, options.output_path,
+                  tally.format_checksum()));
 }
 
 void add_lookup_options(Command command, client::KeyQuery& query) {
@@ -111,7 +112,7 @@ void add_rm_command(Context& context, Command root) {
       is_removed = context.get_api().remove_dataset(*name, is_listed ? dataset->dataset_id() : 0);
       if (!is_listed) throw NotFoundError("dataset {:?} does not exist", *name);
     }
-    context.print_result(format_json(Json{{"removed", Json::array({*name})}}), "");
+    context.print_committed_result(format_json(Json{{"removed", Json::array({*name})}}), "");
   });
 }
 
@@ -135,7 +136,7 @@ void add_expire_command(Context& context, Command root) {
     std::vector<TableRow> rows;
     for (const std::string& name : result.removed())
       rows.push_back({request->dry_run() ? "would remove" : "removed", name});
-    context.print_result(result, format_table(rows));
+    context.print_committed_result(result, format_table(rows));
   });
 }
 

@@ -18,7 +18,7 @@ void wait_for_job(Context& context, const std::string& job_id) {
 
 void cancel_job(Context& context, const std::string& job_id) {
   const pb::JobStatus status = follow_job(context, context.get_api().cancel_job(job_id));
-  context.print_result(status, format_job_result(status));
+  context.print_committed_result(status, format_job_result(status));
   if (status.state() == pb::JobStatus::succeeded) throw RefusedError("job {} has already succeeded", job_id);
 }
 

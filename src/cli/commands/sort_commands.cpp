@@ -115,7 +115,7 @@ void run_sort_file(Context& context, const SortFileArguments& arguments) {
   if (!arguments.replace) refuse_existing_output(options);
   const sort::FileSortResult result = sort_file_with_progress(context, options);
   if (uses_stdout) return;
-  context.print_result(
+  context.print_committed_result(
       format_json(Json{{"state", "succeeded"},
                        {"record_count", result.tally.record_count},
                        {"dropped_record_count", result.dropped_record_count},

@@ -44,7 +44,7 @@ void run_create(Context& context, const CreateArguments& arguments) {
     text += fmt::format("it may read {}\n", describe_names(limits, net::Access::kRead));
   if (arguments.role >= net::ClientRole::kWriter)
     text += fmt::format("it may write {}\n", describe_names(limits, net::Access::kWrite));
-  context.print_result(
+  context.print_committed_result(
       format_json(Json{{"directory", arguments.output_directory}, {"name", arguments.name}, {"role", role}}), text);
 }
 
@@ -78,7 +78,7 @@ void run_revoke(Context& context, const std::string& name) {
     std::cerr << "pipesort: warning: no token named " << name
               << " has ever been used; compare the name with `credentials token list`\n";
   }
-  context.print_result(status, fmt::format("revoked the tokens named {}\n", name));
+  context.print_committed_result(status, fmt::format("revoked the tokens named {}\n", name));
 }
 
 }  // namespace

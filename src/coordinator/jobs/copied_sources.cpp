@@ -40,18 +40,16 @@ bool is_covered_by_listings(const pb::SourceFiles& files, const TaskOutcomes& li
          });
 }
 
-// Release 0.4.1 and earlier ones stored only the latest ctime on each worker.
-std::optional<std::string> find_worker_with_newer_file(const pb::ImportRequest& request, const pb::DatasetHeader& copy,
-                                                       const TaskOutcomes& listings) {
-  for (const auto& [worker, outcome] : listings) {
-    const bool was_listed = copy.source_fingerprints().contains(worker);
-    if (!was_listed && request.mode() == pb::ImportRequest::shared) continue;
-    const std::uint64_t latest_ctime_ns = was_listed ? copy.source_fingerprints().at(worker) : 0;
-    for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
-      if (std::cmp_greater(listed.file().ctime_ns(), latest_ctime_ns)) return worker;
-    }
+std::uint64_t find_latest_ctime_ns(const TaskOutcome& listing) {
+  std::int64_t ctime_ns = 0;
+  for (const pb::ListedFile& listed : listing.report.dataset_result().listed_files()) {
+    ctime_ns = std::max(ctime_ns, listed.file().ctime_ns());
   }
-  return std::nullopt;
+  return ctime_ns;
+}
+
+bool has_expected_count(const pb::ImportRequest& request) {
+  return request.has_expected_file_count() || request.has_expected_record_count();
 }
 
 std::string describe_changed_files(const std::string& worker) {
@@ -60,10 +58,29 @@ std::string describe_changed_files(const std::string& worker) {
 
 }  // namespace
 
+void drop_omitted_listings(const pb::JobStatus& job, const pb::DatasetHeader& output, TaskOutcomes& listings) {
+  const pb::ImportRequest& request = job.request().import();
+  std::erase_if(listings, [&](const TaskOutcomes::value_type& entry) {
+    const auto& [worker, listing] = entry;
+    if (output.source_fingerprints().contains(worker)) return false;
+    if (request.mode() == pb::ImportRequest::shared) return true;
+    const std::uint64_t ctime_ms = find_latest_ctime_ns(listing) / 1'000'000;
+    if (std::cmp_greater_equal(ctime_ms, job.submitted_unix_ms())) return false;
+    if (has_expected_count(request) || !request.parity()) return has_expected_count(request);
+    if (listing.report.dataset_result().listed_files().empty()) return true;
+    throw RefusedError(
+        "job {} has succeeded without worker {}, which has older files that match; to keep dataset {}, delete them, or "
+        "to import all files again, pass --retry-failed and their count as --expect-files",
+        job.job_id(), worker, output.name());
+  });
+}
+
 void set_source_files(const pb::ImportRequest& request, const TaskOutcomes& listings, const WorkerMap& workers,
                       pb::Manifest& manifest) {
   const bool is_shared = request.mode() == pb::ImportRequest::shared;
   for (const auto& [worker, outcome] : listings) {
+    (*manifest.mutable_header()->mutable_source_fingerprints())[worker] = find_latest_ctime_ns(outcome);
+    if (is_shared && worker != listings.begin()->first) continue;
     const std::vector<pb::DiskStatus>& disks = workers.at(worker).disks;
     std::map<std::uint64_t, std::string> fingerprints_by_disk_id;
     for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
@@ -78,16 +95,21 @@ void set_source_files(const pb::ImportRequest& request, const TaskOutcomes& list
       files.set_disk_id(disk_id);
       files.set_fingerprints(std::move(fingerprints));
     }
-    if (is_shared) return;
   }
 }
 
 std::optional<std::string> compare_source_files(const pb::ImportRequest& request, bool has_other_expectation,
                                                 const pb::Manifest& copy, const TaskOutcomes& listings,
                                                 const WorkerMap& workers) {
+  // Release 0.4.1 and earlier ones stored only the latest ctime on each worker.
   if (copy.source_files().empty()) {
-    const std::optional<std::string> worker = find_worker_with_newer_file(request, copy.header(), listings);
-    return worker ? std::optional(describe_changed_files(*worker)) : std::nullopt;
+    const auto& ctimes_ns = copy.header().source_fingerprints();
+    for (const auto& [worker, outcome] : listings) {
+      if (find_latest_ctime_ns(outcome) > (ctimes_ns.contains(worker) ? ctimes_ns.at(worker) : 0)) {
+        return describe_changed_files(worker);
+      }
+    }
+    return std::nullopt;
   }
   std::unordered_map<std::uint64_t, bool> is_missing_by_fingerprint;
   for (const pb::SourceFiles& files : copy.source_files()) {
@@ -121,7 +143,7 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
 
 void refuse_partial_delivery(const pb::ImportRequest& request, const pb::Manifest& copy,
                              const pb::Manifest& replacement) {
-  if (request.has_expected_file_count() || request.has_expected_record_count()) return;
+  if (has_expected_count(request)) return;
   if (count_source_files(replacement) >= count_source_files(copy)) return;
   throw RefusedError(
       "dataset {} is a copy of file_count={} files, but only {} match; deliver all of the input again, or pass the "

@@ -8,7 +8,14 @@
 // An import with parity stores which files it has copied, and a repetition compares them with those that match then.
 namespace pipesort::coordinator {
 
-// Sets Manifest.source_files from the results of list tasks. Shared files have no worker and no disk.
+// Removes the listings of workers without which the import `job` has succeeded, such as a drained one that has
+// returned, unless they have a file that is newer than the job. An expected count has proved the input complete without
+// their older files. If the job has none, such files outdate a plain import, and cause RefusedError for one with
+// parity.
+void drop_omitted_listings(const pb::JobStatus& job, const pb::DatasetHeader& output, TaskOutcomes& listings);
+
+// Sets Manifest.source_files from the results of list tasks, and the header's source_fingerprints to the latest ctime
+// on each worker. Shared files have no worker and no disk.
 void set_source_files(const pb::ImportRequest& request, const TaskOutcomes& listings, const WorkerMap& workers,
                       pb::Manifest& manifest);
 

@@ -27,19 +27,22 @@ Reason check_put(const pb::PutRequest& earlier, const pb::DatasetHeader& output,
   return has_other_records || request.expected_bytes() != earlier.expected_bytes() ? "its input has changed" : Reason();
 }
 
-// The copy stays valid without its files and their workers, so it needs no answer from any of them.
-Reason check_copied_import(const pb::ImportRequest& earlier, const pb::ImportRequest& request,
-                           const pb::Manifest& output, const TaskOutcomes& outcomes, const WorkerMap& workers) {
+bool has_other_expectation(const pb::ImportRequest& earlier, const pb::ImportRequest& request) {
+  return (request.has_expected_file_count() && request.expected_file_count() != earlier.expected_file_count()) ||
+         (request.has_expected_record_count() && request.expected_record_count() != earlier.expected_record_count());
+}
+
+// A copy stays valid without its files, so a lost worker or disk does not count as a failure of its listing.
+Reason check_listing_failures(const TaskOutcomes& outcomes) {
   for (const auto& [worker, outcome] : outcomes) {
-    const pb::Error& error = outcome.report.failure().error();
-    if (static_cast<ErrorCode>(error.code()) == ErrorCode::kInvalidInput) {
-      return "its input has changed: " + attribute_error(worker, error.message());
-    }
+    const pb::TaskFailure& failure = outcome.report.failure();
+    if (outcome.report.state() != pb::TaskReport::failed || failure.cause() != pb::TaskFailure::permanent) continue;
+    const std::string message = attribute_error(worker, failure.error().message());
+    if (static_cast<ErrorCode>(failure.error().code()) == ErrorCode::kInvalidInput)
+      return "its input has changed: " + message;
+    throw RefusedError("the input of the earlier import cannot be checked: {}", message);
   }
-  const bool has_other_expectation =
-      (request.has_expected_file_count() && request.expected_file_count() != earlier.expected_file_count()) ||
-      (request.has_expected_record_count() && request.expected_record_count() != earlier.expected_record_count());
-  return compare_source_files(earlier, has_other_expectation, output, outcomes, workers);
+  return std::nullopt;
 }
 
 // Asks the live workers for the files that they can list.
@@ -139,6 +142,14 @@ Reason check_imported_replicas(const TaskOutcomes& outcomes) {
   return std::nullopt;
 }
 
+bool has_later_writer(const JobHistory& history, const pb::JobRecord& job, const std::string& name) {
+  return std::ranges::any_of(history.get_job_ids(), [&](const std::string& job_id) {
+    const pb::JobRecord& other = *history.find_record(job_id);
+    return other.sequence() > job.sequence() && other.status().state() == pb::JobStatus::succeeded &&
+           get_request_names(other.status().request()).output == name;
+  });
+}
+
 // A new attempt would wait for such a writer, and read its result.
 Reason check_input_writers(const pb::JobRequest& request, const NameWriters& writers) {
   const RequestNames names = get_request_names(request);
@@ -185,8 +196,11 @@ Reason ResultChecker::check_catalog(const pb::JobRecord& job, const pb::JobReque
     // A result outlives the removal of its input, but a verification does not.
     if (!datasets.has_name(name) && earlier_request.has_verify())
       return fmt::format("dataset {} has been removed", name);
-    if (datasets.has_name(name) && datasets.get_by_name(name)->get_id() != dataset_id &&
-        datasets.get_by_name(name)->get_id() != job.output_dataset_id()) {
+    const bool is_replaced = datasets.has_name(name)
+                                 ? datasets.get_by_name(name)->get_id() != dataset_id &&
+                                       datasets.get_by_name(name)->get_id() != job.output_dataset_id()
+                                 : has_later_writer(cluster_.history, job, name);
+    if (is_replaced) {
       return fmt::format("its input {} has been replaced", name);
     }
   }
@@ -218,13 +232,17 @@ TaskSpecs ResultChecker::plan_tasks(const pb::JobRecord& job) const {
 }
 
 Reason ResultChecker::check_outcomes(const pb::JobRecord& job, const pb::JobRequest& request,
-                                     const TaskOutcomes& outcomes) const {
+                                     TaskOutcomes outcomes) const {
   const pb::JobRequest& earlier = job.status().request();
   if (earlier.has_export_()) return check_export(job.status(), outcomes);
   if (!earlier.has_import()) return check_imported_replicas(outcomes);
   const ManifestPointer output = cluster_.datasets.find_by_id(job.output_dataset_id())->get_manifest();
+  const bool is_count_corrected = has_other_expectation(earlier.import(), request.import());
+  if (!is_count_corrected) drop_omitted_listings(job.status(), output->header(), outcomes);
   if (!earlier.import().parity()) return check_import(earlier.import(), output->header(), outcomes);
-  return check_copied_import(earlier.import(), request.import(), *output, outcomes, cluster_.membership.get_workers());
+  if (Reason reason = check_listing_failures(outcomes)) return reason;
+  return compare_source_files(earlier.import(), is_count_corrected, *output, outcomes,
+                              cluster_.membership.get_workers());
 }
 
 ResultChecker::Check& ResultChecker::start_check(const CheckKey& key, const pb::JobRecord& job) {
@@ -234,14 +252,21 @@ ResultChecker::Check& ResultChecker::start_check(const CheckKey& key, const pb::
   check.needs_all_answers = !job.status().request().import().parity();
   check.progress_seconds = cluster_.term.get_seconds();
   for (auto& [worker, dataset_spec] : specs) {
-    pb::TaskSpec spec;
-    spec.set_job_id(check.job_id);
-    *spec.mutable_dataset() = check.outcomes[worker].spec = std::move(dataset_spec);
-    check.running_task_ids.insert(
-        cluster_.tasks.start_task(cluster_.term.environment.generate_id(), worker, std::move(spec),
-                                  std::bind_front(&ResultChecker::handle_report, this, key, worker)));
+    check.outcomes[worker].spec = std::move(dataset_spec);
+    start_task(key, worker, pb::MemoryBudget::none);
   }
   return check;
+}
+
+void ResultChecker::start_task(const CheckKey& key, const std::string& worker, pb::MemoryBudget::Pool pool) {
+  Check& check = checks_.at(key);
+  pb::TaskSpec spec;
+  spec.set_job_id(check.job_id);
+  spec.mutable_budget()->set_pool(pool);
+  *spec.mutable_dataset() = check.outcomes.at(worker).spec;
+  check.running_task_ids.insert(
+      cluster_.tasks.start_task(cluster_.term.environment.generate_id(), worker, std::move(spec),
+                                std::bind_front(&ResultChecker::handle_report, this, key, worker)));
 }
 
 void ResultChecker::handle_report(const CheckKey& key, const std::string& worker, const pb::TaskReport& report) {
@@ -252,6 +277,11 @@ void ResultChecker::handle_report(const CheckKey& key, const std::string& worker
     check.progress_seconds = cluster_.term.get_seconds();
   }
   latest_report = report;
+  if (report.failure().cause() == pb::TaskFailure::needs_main_pool) {
+    // The worker has many matching files, and its wait for memory must not be taken for a hung root.
+    check.needs_all_answers = true;
+    start_task(key, worker, pb::MemoryBudget::main);
+  }
   if (has_ended) end_task(check, report.task_id());
 }
 

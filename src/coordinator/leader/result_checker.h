@@ -46,8 +46,9 @@ class ResultChecker {
   std::optional<std::string> check_catalog(const pb::JobRecord& job, const pb::JobRequest& request) const;
   TaskSpecs plan_tasks(const pb::JobRecord& job) const;
   std::optional<std::string> check_outcomes(const pb::JobRecord& job, const pb::JobRequest& request,
-                                            const TaskOutcomes& outcomes) const;
+                                            TaskOutcomes outcomes) const;
   Check& start_check(const CheckKey& key, const pb::JobRecord& job);
+  void start_task(const CheckKey& key, const std::string& worker, pb::MemoryBudget::Pool pool);
   void handle_report(const CheckKey& key, const std::string& worker, const pb::TaskReport& report);
   void end_task(Check& check, TaskId task_id);
   void end_hung_listings(Check& check);

@@ -27,6 +27,9 @@ class Transition:
             return self.required_state in (ANY, ABSENT) or self.outlives_removal
         return self.required_state in (ANY, PRESENT, state)
 
+    def get_next_state(self, state):
+        return self.new_state or state
+
 
 def find_impossible_transition(transitions):
     """Returns the first transition, by end time, that no order explains, or None.
@@ -59,7 +62,7 @@ def expand_configurations(configurations, open_transitions):
     while pending:
         state, applied = pending.pop()
         for index, transition in open_transitions.items():
-            successor = (transition.new_state or state, applied | {index})
+            successor = (transition.get_next_state(state), applied | {index})
             if transition.is_enabled(state) and index not in applied and successor not in reached:
                 reached.add(successor)
                 pending.append(successor)
