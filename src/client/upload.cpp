@@ -291,7 +291,10 @@ pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const std::vect
     if (status.state() != pb::JobStatus::succeeded) return status;
     const record::Tally tally = compute_source_tally(inputs, request.put().record_size(), stop);
     request.mutable_put()->set_source_fingerprint(tally.ordinal_hash);
-    return api.submit_job(request, stop);
+    status = api.submit_job(request, stop);
+    // A request that was sent again gets its own job without a check, although another client has completed it.
+    const bool is_unchecked = status.state() == pb::JobStatus::succeeded && is_submitted_with(status, request);
+    return is_unchecked ? api.commit_put(status.job_id(), make_commit_request(tally), stop) : status;
   } catch (const CancelledError&) {
     throw UnavailableError("interrupted before the outcome of job {} was known", request.job_id());
   }

@@ -96,6 +96,14 @@ def test_submitter_of_a_put_is_compared_with_the_job_that_has_succeeded(cluster,
     assert_same_records(cluster.get_bytes("data"), RECORDS)
 
 
+@pytest.mark.parametrize("records, exit_code", [(RECORDS, 0), (OTHER_RECORDS, EXIT_REFUSED)], ids=["same", "other"])
+def test_submitter_of_a_put_is_compared_after_a_lost_response(cluster, records, exit_code):
+    arguments = ["put", "data", "-", "--job-id", f"resent-{exit_code}"]
+    handler = drop_first_response("POST", lambda: cluster.run(*arguments, stdin_bytes=RECORDS))
+    with run_api_proxy(cluster, handler) as client_config:
+        Invocation(arguments, client_config).wait(exit_code, stdin_bytes=records)
+
+
 def test_put_succeeds_if_another_client_completes_its_job_during_the_upload(cluster, input_path):
     arguments = ["put", "data", input_path, "--job-id", "completed"]
     with run_api_proxy(cluster, run_before_request("/allocations", lambda: cluster.run(*arguments))) as client_config:

@@ -27,3 +27,13 @@ def test_put_uses_a_worker_again_after_its_restart(start_cluster):
     upload_until_stored(0, file_count=len(list(cluster.list_disks(0)[0].glob("data/*/*.dat"))) + 1)
     client.wait()
     cluster.run("verify", "data")
+
+
+def test_new_leader_continues_a_put_although_a_target_is_down(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
+    client = start_stream_put(cluster, "data", "upload", "--replicas", 3)
+    cluster.kill_workers_and_wait(1)
+    cluster.kill("coordinator", 0)
+    cluster.start_process("coordinator", 0)
+    client.wait(stdin_bytes=CHUNK)
+    assert cluster.list_datasets()["data"]["replica_count"] == 3

@@ -72,8 +72,8 @@ class UnwrittenSpace {
 // file is one partition.
 class PutJob final : public Job {
  public:
-  PutJob(pb::PutRequest request, JobContext& context)
-      : request_(std::move(request)), context_(context), pre_commit_(context) {
+  PutJob(pb::PutRequest request, JobContext& context, bool is_resumed)
+      : request_(std::move(request)), context_(context), is_resumed_(is_resumed), pre_commit_(context) {
     if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
     record::validate_record_size(request_.record_size());
     validate_dataset_size(fmt::format("put with expected_bytes={}", request_.expected_bytes()),
@@ -82,7 +82,11 @@ class PutJob final : public Job {
 
   void start() override {
     header_.set_record_size(request_.record_size());
+    if (is_resumed_ && request_.replica_count() > 0 && !request_.parity()) {
+      header_.set_replica_count(request_.replica_count());
+    } else {
     resolve_protection(request_.replica_count(), request_.parity(), context_.get_workers(), header_);
+    }
     if (request_.expected_bytes() > 0) {
       header_.set_dataset_id(context_.get_output_dataset_id());
       unneeded_workers_ = list_unneeded_workers(context_.get_workers(), header_, request_.expected_bytes());
@@ -269,6 +273,7 @@ class PutJob final : public Job {
 
   pb::PutRequest request_;
   JobContext& context_;
+  const bool is_resumed_;
   TaskGroup confirmations_{context_};
   RetryBudget retries_{context_};
   PreCommit pre_commit_;
@@ -285,8 +290,8 @@ class PutJob final : public Job {
 
 }  // namespace
 
-std::unique_ptr<Job> create_put_job(const pb::PutRequest& request, JobContext& context) {
-  return std::make_unique<PutJob>(request, context);
+std::unique_ptr<Job> create_put_job(const pb::PutRequest& request, JobContext& context, bool is_resumed) {
+  return std::make_unique<PutJob>(request, context, is_resumed);
 }
 
 }  // namespace pipesort::coordinator

@@ -109,6 +109,7 @@ std::unique_ptr<Job> JobRunner::make_job(pb::SortProgress progress) {
     return create_export_job(get_request().export_(), record_.base_job_id(), *this, cluster_.exports);
   }
   if (get_request().has_unexport()) return create_unexport_job(get_request().unexport(), *this, cluster_.exports);
+  if (get_request().has_put()) return create_put_job(get_request().put(), *this, is_resumed_put_);
   return create_job(get_request(), *this);
 }
 
