@@ -85,7 +85,7 @@ class PutJob final : public Job {
     if (is_resumed_ && request_.replica_count() > 0 && !request_.parity()) {
       header_.set_replica_count(request_.replica_count());
     } else {
-    resolve_protection(request_.replica_count(), request_.parity(), context_.get_workers(), header_);
+      resolve_protection(request_.replica_count(), request_.parity(), context_.get_workers(), header_);
     }
     if (request_.expected_bytes() > 0) {
       header_.set_dataset_id(context_.get_output_dataset_id());

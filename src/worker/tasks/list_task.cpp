@@ -126,13 +126,16 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   }
   const auto serialize_match = [&](int glob_index, const GlobMatch& match,
                                    const std::shared_ptr<ExportRecognizer>& exports) {
-    if (record_skip && !is_readable_file(calls, match.path)) {
+    pb::DatasetTaskResult entry;
+    try {
+      *entry.add_listed_files() = describe_match(run, match, layout, exports);
+    } catch (const Error&) {
+      // The producer may delete a file at any time, so only a check after the error tells it from a malformed one.
+      if (!record_skip || is_readable_file(calls, match.path)) throw;
       record_skip();
       return std::string();
     }
-    pb::DatasetTaskResult entry;
-    pb::ListedFile& listed = *entry.add_listed_files() = describe_match(run, match, layout, exports);
-    listed.set_glob_index(glob_index);
+    entry.mutable_listed_files(0)->set_glob_index(glob_index);
     std::string bytes = entry.SerializeAsString();
     const MutexLock lock(mutex);
     ++file_count;
