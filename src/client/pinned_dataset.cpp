@@ -79,19 +79,29 @@ void PinnedDataset::record_read(const std::string& local_user, std::uint64_t byt
   get_sources()->lease->record_read(local_user, byte_count);
 }
 
-bool PinnedDataset::try_renew(bool needs_manifest, const std::stop_token& stop) {
+std::shared_ptr<const PinnedDataset::Sources> PinnedDataset::try_renew(bool needs_manifest,
+                                                                       const std::stop_token& stop) {
   const std::shared_ptr<const Sources> sources = get_sources();
   pb::LeaseUpdate update;
   update.set_placement_version(sources->manifest->header().placement_version());
   update.set_needs_manifest(needs_manifest);
   std::optional<pb::ReadLease> answer = sources->lease->renew(stop, update);
-  if (!answer) return false;
+  if (!answer) return nullptr;
   const std::shared_ptr<const pb::Manifest> manifest(answer->release_manifest());
   const storage::WorkerAddresses& addresses = answer->worker_addresses();
   const bool is_unchanged = !manifest && has_equal_entries(addresses, sources->addresses);
-  set_sources(is_unchanged ? sources->copy_with_zero_age()
-                           : make_sources(sources->lease, manifest ? manifest : sources->manifest, addresses));
-  return true;
+  std::shared_ptr<const Sources> renewed =
+      is_unchanged ? sources->copy_with_zero_age()
+                   : make_sources(sources->lease, manifest ? manifest : sources->manifest, addresses);
+  set_sources(renewed);
+  return renewed;
+}
+
+std::shared_ptr<const pb::Manifest> PinnedDataset::fetch_manifest(const std::stop_token& stop) {
+  if (const auto renewed = try_renew(/*needs_manifest=*/false, stop)) return renewed->manifest;
+  const std::shared_ptr<const Sources> acquired = acquire_sources(manifest_->header().dataset_id(), stop);
+  set_sources(acquired);
+  return acquired->manifest;
 }
 
 bool PinnedDataset::try_acquire(const std::stop_token& stop) {

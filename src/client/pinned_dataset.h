@@ -37,7 +37,6 @@ class PinnedDataset {
   const pb::Manifest& get_manifest() const { return *manifest_; }
   // As of the latest renewal.
   std::shared_ptr<const Sources> get_sources() const;
-  std::shared_ptr<const pb::Manifest> get_latest_manifest() const { return get_sources()->manifest; }
 
   // Throws like the constructor of PartitionReader.
   std::unique_ptr<storage::PartitionReader> create_reader(int partition_index, std::uint64_t first_record,
@@ -46,6 +45,9 @@ class PinnedDataset {
 
   // As Lease::record_read().
   void record_read(const std::string& local_user, std::uint64_t byte_count) const;
+
+  // Returns the placement that the leader has now. Throws like the constructor.
+  std::shared_ptr<const pb::Manifest> fetch_manifest(const std::stop_token& stop);
 
   // Call this periodically.
   void renew_if_due(const std::stop_token& stop);
@@ -60,7 +62,8 @@ class PinnedDataset {
                                               std::shared_ptr<const pb::Manifest> manifest,
                                               const storage::WorkerAddresses& addresses) const;
   void set_sources(std::shared_ptr<const Sources> sources);
-  bool try_renew(bool needs_manifest, const std::stop_token& stop);
+  // Returns null on a failure.
+  std::shared_ptr<const Sources> try_renew(bool needs_manifest, const std::stop_token& stop);
   bool try_acquire(const std::stop_token& stop);
 
   ApiClient& api_;

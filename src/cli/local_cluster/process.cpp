@@ -9,10 +9,9 @@
 #include <algorithm>
 #include <cmath>
 #include <csignal>
-#include <iterator>
-#include <sstream>
 #include <thread>
 
+#include "io/process_status.h"
 #include "io/small_file.h"
 #include "util/error.h"
 
@@ -23,24 +22,11 @@ constexpr Seconds kExitPollInterval{0.01};
 constexpr Seconds kKillTimeout{60};
 
 // Field numbers of /proc/PID/stat, as in proc(5).
-constexpr std::size_t kStateField = 3;
 constexpr std::size_t kFlagsField = 9;
 constexpr std::size_t kThreadCountField = 20;
-constexpr std::size_t kStartTicksField = 22;
 constexpr std::size_t kPendingSignalsField = 31;
 // PF_EXITING and PF_SIGNALED.
 constexpr std::uint64_t kExitingFlags = 0x4 | 0x400;
-
-// Returns the fields by number, or none if there is no such process.
-std::vector<std::string> read_stat_fields(pid_t pid) {
-  const std::string line = io::try_read_small_file(fmt::format("/proc/{}/stat", pid));
-  if (line.empty()) return {};
-  // The second field is the program name in parentheses, which may contain spaces.
-  std::istringstream stream(line.substr(line.rfind(')') + 1));
-  std::vector<std::string> fields(kStateField);
-  fields.insert(fields.end(), std::istream_iterator<std::string>(stream), {});
-  return fields;
-}
 
 void send_signal(const std::vector<ProcessId>& processes, int signal) {
   for (const ProcessId process : processes) {
@@ -61,9 +47,10 @@ void remove_exited(std::vector<ProcessId>& processes, Seconds timeout) {
 }  // namespace
 
 ProcessState get_process_state(ProcessId process) {
-  const std::vector<std::string> fields = read_stat_fields(process.pid);
-  if (fields.empty() || std::stoull(fields.at(kStartTicksField)) != process.start_ticks) return ProcessState::kExited;
-  const std::string& state = fields.at(kStateField);
+  const std::vector<std::string> fields = io::read_stat_fields(process.pid);
+  if (fields.empty() || std::stoull(fields.at(io::kStartTicksField)) != process.start_ticks)
+    return ProcessState::kExited;
+  const std::string& state = fields.at(io::kStateField);
   if ((state == "Z" || state == "X") && std::stoi(fields.at(kThreadCountField)) <= 1) return ProcessState::kExited;
   const bool is_killed = (std::stoull(fields.at(kPendingSignalsField)) >> (SIGKILL - 1) & 1) != 0;
   if (is_killed || (std::stoull(fields.at(kFlagsField)) & kExitingFlags) != 0) return ProcessState::kExiting;
@@ -113,7 +100,7 @@ ProcessId spawn_process(const std::vector<std::string>& command, const std::file
   // The nice value belongs to each thread, and the group includes those that have already started.
   if (nice_increment > 0) ::setpriority(PRIO_PGRP, pid, ::getpriority(PRIO_PROCESS, 0) + nice_increment);
   // The child has not been reaped, so its entry exists even if it has already exited.
-  return {.pid = pid, .start_ticks = std::stoull(read_stat_fields(pid).at(kStartTicksField))};
+  return {.pid = pid, .start_ticks = std::stoull(io::read_stat_fields(pid).at(io::kStartTicksField))};
 }
 
 void terminate_processes(std::vector<ProcessId> processes, Seconds grace_period) {

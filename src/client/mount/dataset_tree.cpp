@@ -1,8 +1,11 @@
 #include "client/mount/dataset_tree.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "client/api_client.h"
+#include "client/mount/partition_owner.h"
+#include "io/process_status.h"
 #include "net/transport/address.h"
 #include "storage/files/manifest_layout.h"
 #include "util/hex.h"
@@ -38,6 +41,12 @@ bool is_file(Inode inode) { return get_slot(inode) >= kManifestSlot; }
 bool is_partition(Inode inode) { return get_slot(inode) >= kFirstPartitionSlot; }
 int get_partition_index(Inode inode) { return static_cast<int>(get_slot(inode) - kFirstPartitionSlot); }
 std::string format_file_name(int partition_index) { return fmt::format("part-{:07}.dat", partition_index); }
+
+// The kernel gives the ID zero for a thread in another PID namespace. The result is empty then.
+std::string read_start_ticks(pid_t thread_id) {
+  const std::vector<std::string> fields = io::read_stat_fields(thread_id);
+  return fields.empty() ? "" : fields.at(io::kStartTicksField);
+}
 
 // It has only what never changes within a generation.
 std::string format_manifest(const pb::Manifest& manifest) {
@@ -93,10 +102,13 @@ auto DatasetTree::call_leader(const Request& request) {
 
 std::optional<TreeEntry> DatasetTree::find_in_listings(Inode directory, const std::string& name, pid_t thread_id) {
   const bool is_root = get_generation_index(directory) == 0;
+  const std::string start_ticks = is_root ? read_start_ticks(thread_id) : "";
+  if (is_root && start_ticks.empty()) return std::nullopt;
   const MutexLock lock(mutex_);
   for (const auto& [number, handle] : handles_) {
-    // The kernel gives zero for a thread in another PID namespace.
-    if (thread_id == 0 || handle.listing_thread_id != thread_id) continue;
+    // Inside a generation, a name stands for the same inode for all threads.
+    if (is_root && (handle.listing_thread_id != thread_id || handle.listing_thread_start_ticks != start_ticks))
+      continue;
     if (is_root && handle.pin && handle.pin->get_manifest().header().name() == name) {
       return make_entry(make_inode(get_generation_index(handle.inode), get_slot(directory)));
     }
@@ -169,13 +181,23 @@ std::vector<TreeEntry> DatasetTree::list_datasets(std::uint32_t slot) {
 
 std::vector<TreeEntry> DatasetTree::list_partitions(Inode directory) {
   const bool is_local = get_slot(directory) == kLocalDirectorySlot;
-  const std::set<std::string> workers = is_local ? find_local_workers() : std::set<std::string>();
   const std::shared_ptr<PinnedDataset> pin = pin_generation(directory);
-  const std::shared_ptr<const pb::Manifest> manifest = pin->get_latest_manifest();
+  std::vector<int> indexes(pin->get_manifest().partitions_size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  if (is_local) {
+    // The mounts of all hosts agree only if none of them caches the workers or the placement.
+    const pb::NodeList nodes = call_leader([this] { return api_.list_nodes(stop_); });
+    const std::shared_ptr<const pb::Manifest> manifest = call_leader([&] { return pin->fetch_manifest(stop_); });
+    const std::set<std::string> local_workers = find_local_workers(nodes);
+    std::set<std::string> workers;
+    for (const pb::NodeStatus& node : nodes.nodes()) workers.insert(node.name());
+    if (workers.empty()) throw Error(ErrorCode::kFailed, "the cluster has no worker");
+    std::erase_if(
+        indexes, [&](int index) { return !local_workers.contains(choose_partition_owner(*manifest, index, workers)); });
+  }
   std::vector<TreeEntry> entries;
   const MutexLock lock(mutex_);
-  for (int index = 0; index < manifest->partitions_size(); ++index) {
-    if (is_local && !workers.contains(storage::find_home_worker(manifest->partitions(index)))) continue;
+  for (const int index : indexes) {
     entries.push_back(make_entry(make_inode(get_generation_index(directory), kFirstPartitionSlot + index)));
     entries.back().name = format_file_name(index);
     entries.back().is_permanent = !is_local;
@@ -184,10 +206,9 @@ std::vector<TreeEntry> DatasetTree::list_partitions(Inode directory) {
 }
 
 // An empty directory would let a consumer on a host with another name succeed without reading anything.
-std::set<std::string> DatasetTree::find_local_workers() {
+std::set<std::string> DatasetTree::find_local_workers(const pb::NodeList& nodes) const {
   if (!local_workers_.empty()) return local_workers_;
   const std::string host_name = net::get_host_name();
-  const pb::NodeList nodes = call_leader([this] { return api_.list_nodes(stop_); });
   std::set<std::string> workers;
   for (const pb::NodeStatus& node : nodes.nodes()) {
     if (node.host() == host_name) workers.insert(node.name());
@@ -248,8 +269,10 @@ DatasetTree::Handle DatasetTree::get_handle(std::uint64_t handle) {
 
 std::shared_ptr<const std::vector<TreeEntry>> DatasetTree::list_entries(std::uint64_t handle, std::size_t entry_index,
                                                                         pid_t thread_id) {
+  std::string start_ticks = read_start_ticks(thread_id);
   const MutexLock lock(mutex_);
   Handle& directory = handles_.at(handle);
+  directory.listing_thread_start_ticks = std::move(start_ticks);
   directory.listing_thread_id = entry_index < directory.entries->size() ? thread_id : 0;
   return directory.entries;
 }

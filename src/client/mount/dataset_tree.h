@@ -36,7 +36,7 @@ struct OpenedEntry {
 // The directories and files of a mount:
 //
 //   NAME/part-PPPPPPP.dat           each partition of each dataset
-//   .local/NAME/part-PPPPPPP.dat    those whose home worker is local
+//   .local/NAME/part-PPPPPPP.dat    those whose owner is local
 //   [.local/]NAME/.manifest.json    the generation's ID and all of its partitions; not listed
 //
 // An inode belongs to one generation of a dataset, so no directory or file ever mixes two. Methods throw NotFoundError
@@ -47,6 +47,7 @@ class DatasetTree {
   DatasetTree(ApiClient& api, net::Transport& transport, std::set<std::string> local_workers, std::stop_token stop);
 
   // A thread that is in the middle of a listing gets the inodes of that listing, without a request to the leader.
+  // A partition stays in a directory while an open handle lists it.
   TreeEntry look_up(Inode directory, const std::string& name, pid_t thread_id);
   // The result has no name.
   TreeEntry describe(Inode inode);
@@ -85,6 +86,8 @@ class DatasetTree {
     std::shared_ptr<const std::vector<TreeEntry>> entries;
     // The thread that has begun to read the entries, and has not seen their end. Otherwise zero.
     pid_t listing_thread_id = 0;
+    // It tells that thread from a later one with the same ID. Empty if /proc hides the thread.
+    std::string listing_thread_start_ticks;
     Stopwatch age;
   };
 
@@ -95,7 +98,7 @@ class DatasetTree {
   std::vector<TreeEntry> list_directory(Inode directory);
   std::vector<TreeEntry> list_datasets(std::uint32_t slot);
   std::vector<TreeEntry> list_partitions(Inode directory);
-  std::set<std::string> find_local_workers();
+  std::set<std::string> find_local_workers(const pb::NodeList& nodes) const;
   std::shared_ptr<Generation> find_generation(Inode inode) REQUIRES(mutex_);
   TreeEntry make_entry(Inode inode) REQUIRES(mutex_);
   std::shared_ptr<PinnedDataset> pin_generation(Inode inode);
