@@ -30,9 +30,14 @@ class MemberChooser {
         faults_(faults),
         median_failure_count_(find_median_count(&pb::WorkerFaults::failed_task_count)),
         median_loss_count_(find_median_count(&pb::WorkerFaults::lost_count)),
-        protections_(
+        protections_(list_protections(parameters.inputs, workers_,
+                                      [this](std::uint64_t file_id, const pb::Replica& replica) {
+                                        return is_replica_usable(workers_, file_id, replica) &&
+                                               !is_unreliable_holder(replica.worker());
+                                      })),
+        fallback_protections_(
             list_protections(parameters.inputs, workers_, [this](std::uint64_t file_id, const pb::Replica& replica) {
-              return is_replica_usable(workers_, file_id, replica) && !is_unreliable_holder(replica.worker());
+              return is_replica_usable(workers_, file_id, replica) && !has_excess_losses(replica.worker());
             })) {}
 
   // The result includes a worker that accepts data. Its order is that in which other jobs place their input, so that
@@ -71,6 +76,12 @@ class MemberChooser {
     const auto is_unreliable = [this](const std::string* name) { return is_unreliable_holder(*name); };
     if (std::ranges::all_of(holders, is_unreliable) && protections_[entry.input_index].can_rebuild(file.id()))
       return {};
+    // One eviction can hit the healthy end of a link. If parity cannot replace all unreliable holders, it replaces
+    // those that have left repeatedly.
+    const auto has_left_repeatedly = [this](const std::string* name) { return has_excess_losses(*name); };
+    if (std::ranges::all_of(holders, has_left_repeatedly) &&
+        fallback_protections_[entry.input_index].can_rebuild(file.id()))
+      return {};
     return holders;
   }
 
@@ -92,9 +103,12 @@ class MemberChooser {
     return entry == faults_.end() ? pb::WorkerFaults::default_instance() : entry->second;
   }
 
+  bool has_excess_losses(const std::string& name) const {
+    return get_faults(name).lost_count() >= median_loss_count_ + kAvoidedLossCount;
+  }
+
   bool has_excess_failures(const std::string& name, std::uint32_t excess_count) const {
-    return get_faults(name).failed_task_count() >= median_failure_count_ + excess_count ||
-           get_faults(name).lost_count() >= median_loss_count_ + kAvoidedLossCount;
+    return get_faults(name).failed_task_count() >= median_failure_count_ + excess_count || has_excess_losses(name);
   }
 
   bool is_likely_to_leave(const WorkerInfo& worker) const {
@@ -118,6 +132,8 @@ class MemberChooser {
   const std::uint32_t median_loss_count_;
   // Without the unreliable holders.
   const std::vector<Protection> protections_;
+  // Without the holders that have excess losses.
+  const std::vector<Protection> fallback_protections_;
 };
 
 void choose_scan_only_members(const MemberChooser& chooser, const WorkerMap& workers, pb::RoundPlan& plan) {

@@ -60,6 +60,15 @@ class Network:
         """Inverts one byte in the next large read from `link`."""
         self.call_method("corrupt_next_read", link)
 
+    @contextmanager
+    def corrupt_continuously(self, *links):
+        """Inverts one byte in every large read from `links` until the context exits."""
+        self.call_method("set_corrupting_links", links)
+        try:
+            yield
+        finally:
+            self.call_method("set_corrupting_links", [])
+
     def start_proxy(self, address, endpoint):
         """Returns the address of a new proxy for `address`."""
         return self.call_method("start_proxy", address, endpoint)

@@ -54,6 +54,7 @@ class Proxies:
         self.changed = asyncio.Condition()
         self.block_counts = Counter()
         self.links_to_corrupt = set()
+        self.corrupting_links = set()
         self.connection_count = 0
         # By link: the connections up to this number deliver nothing.
         self.stalled_connection_numbers = Counter()
@@ -81,6 +82,9 @@ class Proxies:
 
     async def corrupt_next_read(self, link):
         self.links_to_corrupt.add(tuple(link))
+
+    async def set_corrupting_links(self, links):
+        self.corrupting_links = set(map(tuple, links))
 
     def start_task(self, coroutine):
         task = asyncio.create_task(coroutine)
@@ -137,9 +141,9 @@ class Proxies:
             await self.changed.wait_for(is_unblocked)
 
     def apply_corruption(self, link, data):
-        if link not in self.links_to_corrupt or len(data) < MIN_CORRUPTED_READ_BYTES:
+        if link not in self.links_to_corrupt | self.corrupting_links or len(data) < MIN_CORRUPTED_READ_BYTES:
             return data
-        self.links_to_corrupt.remove(link)
+        self.links_to_corrupt.discard(link)
         corrupted = bytearray(data)
         corrupted[len(data) // 2] ^= 0xFF
         return corrupted
