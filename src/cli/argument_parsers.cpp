@@ -62,7 +62,7 @@ double parse_real_number(const std::string& text) {
 }
 
 std::uint32_t parse_record_size(const std::string& text) {
-  const std::uint64_t record_size = parse_size(text);
+  const std::uint64_t record_size = parse_exact_size(text);
   record::validate_record_size(record_size);
   return static_cast<std::uint32_t>(record_size);
 }

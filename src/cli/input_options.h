@@ -11,9 +11,9 @@ namespace pipesort::cli {
 template <typename SetHeader, typename SetTrailer, typename SetFormat>
 void add_layout_options(Command command, SetHeader set_header, SetTrailer set_trailer, SetFormat set_format) {
   command.add_option("--header-bytes", "SIZE", "Skip this much at the start of each file",
-                     [set_header](const std::string& value) { set_header(parse_size(value)); });
+                     [set_header](const std::string& value) { set_header(parse_exact_size(value)); });
   command.add_option("--trailer-bytes", "SIZE", "Skip this much at the end of each file",
-                     [set_trailer](const std::string& value) { set_trailer(parse_size(value)); });
+                     [set_trailer](const std::string& value) { set_trailer(parse_exact_size(value)); });
   command.add_option("--record-format", "FORMAT",
                      "binary, lines (each record ends with a line terminator) or auto (default)",
                      [set_format](const std::string& value) { set_format(parse_record_format(value)); });

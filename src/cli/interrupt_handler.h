@@ -9,9 +9,9 @@
 
 namespace pipesort::cli {
 
-// Turns SIGINT and SIGTERM into a stop request. If a second signal arrives, or the handler still exists 15 s later, the
-// process exits with the result of `on_forced_exit`, which runs on the handler's thread. Construct it before any other
-// thread, which then inherit the signal mask.
+// Turns SIGINT, SIGTERM and SIGHUP into a stop request. If a second signal arrives, or the handler still exists 15 s
+// later, the process exits with the result of `on_forced_exit`, which runs on the handler's thread. Construct it before
+// any other thread, which then inherit the signal mask.
 class InterruptHandler {
  public:
   explicit InterruptHandler(std::function<ErrorCode()> on_forced_exit);

@@ -56,7 +56,12 @@ void DownloadOutput::commit() {
       io::get_file_system().rename(temporary_path_, path_) != 0) {
     throw IoError("cannot write output {}: {}", path_.string(), describe_errno());
   }
-  io::sync_directory(path_.parent_path());
+  // A directory without read permission cannot be opened, so its whole file system is synced.
+  if (io::get_file_system().access(path_.parent_path(), R_OK) == 0) {
+    io::sync_directory(path_.parent_path());
+  } else if (io::get_file_system().syncfs(descriptor_.get()) != 0) {
+    io::throw_errno("sync", path_);
+  }
 }
 
 }  // namespace pipesort::client

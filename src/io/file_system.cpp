@@ -65,6 +65,10 @@ int FileSystem::lstat(const Path& path, struct stat& status) { return ::lstat(pa
 
 int FileSystem::fstat(int descriptor, struct stat& status) { return ::fstat(descriptor, &status); }
 
+int FileSystem::statfs(const Path& path, struct statfs& status) {
+  return TEMP_FAILURE_RETRY(::statfs(path.c_str(), &status));
+}
+
 int FileSystem::statvfs(const Path& path, struct statvfs& status) {
   return TEMP_FAILURE_RETRY(::statvfs(path.c_str(), &status));
 }
@@ -131,6 +135,8 @@ int FileSystem::posix_fadvise(int descriptor, off_t offset, off_t size, int advi
 int FileSystem::sync_file_range(int descriptor, off_t offset, off_t size, unsigned flags) {
   return ::sync_file_range(descriptor, offset, size, flags);
 }
+
+int FileSystem::syncfs(int descriptor) { return ::syncfs(descriptor); }
 
 int FileSystem::fsync(int descriptor, SyncSite /*site*/) { return TEMP_FAILURE_RETRY(::fsync(descriptor)); }
 

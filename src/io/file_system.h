@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 
@@ -56,6 +57,7 @@ class FileSystem {
   virtual int stat(const Path& path, struct stat& status);
   virtual int lstat(const Path& path, struct stat& status);
   virtual int fstat(int descriptor, struct stat& status);
+  virtual int statfs(const Path& path, struct statfs& status);
   virtual int statvfs(const Path& path, struct statvfs& status);
   virtual int access(const Path& path, int mode);
   // Calls `visit` with each name but "." and "..", in any order.
@@ -78,6 +80,7 @@ class FileSystem {
   // Makes nothing durable.
   virtual int sync_file_range(int descriptor, off_t offset, off_t size, unsigned flags);
   virtual int fsync(int descriptor, SyncSite site);
+  virtual int syncfs(int descriptor);
 };
 
 // Returns the file system of the process. Like the kernel's mounts, it is shared by all threads.

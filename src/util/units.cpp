@@ -56,6 +56,15 @@ std::optional<double> parse_number(std::string_view text) {
   return parse_quantity(text, std::span(kSizePrefixes).first(1), "");
 }
 
+double parse_fractional_size(std::string_view text) {
+  const std::optional<double> bytes =
+      text.ends_with('B') ? parse_quantity(text, kSizePrefixes, "B") : parse_number(text);
+  if (!bytes || *bytes >= kMaxSize) {
+    throw InvalidInputError("'{}' is not a size; expected a value such as 4096, 20MB or 256MiB", text);
+  }
+  return *bytes;
+}
+
 std::string format_bytes(double bytes) {
   constexpr auto kSymbols = std::to_array<std::string_view>({"B", "kB", "MB", "GB", "TB", "PB", "EB"});
   std::size_t index = 0;
@@ -66,12 +75,17 @@ std::string format_bytes(double bytes) {
 }  // namespace
 
 std::uint64_t parse_size(std::string_view text) {
-  const std::optional<double> bytes =
-      text.ends_with('B') ? parse_quantity(text, kSizePrefixes, "B") : parse_number(text);
-  if (!bytes || *bytes >= kMaxSize) {
-    throw InvalidInputError("'{}' is not a size; expected a value such as 4096, 20MB or 256MiB", text);
+  return static_cast<std::uint64_t>(std::llround(parse_fractional_size(text)));
+}
+
+std::uint64_t parse_exact_size(std::string_view text) {
+  // The product in a size such as 1.001kB has a rounding error.
+  constexpr double kRelativeTolerance = 1e-15;
+  const double bytes = parse_fractional_size(text);
+  if (std::abs(bytes - std::round(bytes)) > kRelativeTolerance * bytes) {
+    throw InvalidInputError("'{}' is not a whole number of bytes", text);
   }
-  return static_cast<std::uint64_t>(std::llround(*bytes));
+  return parse_size(text);
 }
 
 double parse_rate(std::string_view text) {

@@ -12,6 +12,8 @@ namespace pipesort {
 
 // Returns bytes. Units: none, B, kB or KB, MB, GB, TB, PB, KiB, MiB, GiB, TiB, PiB.
 std::uint64_t parse_size(std::string_view text);
+// Refuses a fraction of a byte, which parse_size() rounds.
+std::uint64_t parse_exact_size(std::string_view text);
 
 // Returns bytes per second. Accepts a size followed by "/s", and bits with a lowercase b: "20MB/s", "10Gb/s".
 double parse_rate(std::string_view text);

@@ -9,7 +9,8 @@ from fcntl import F_GETPIPE_SZ, fcntl, ioctl
 from termios import FIONREAD
 
 import pytest
-from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED, Invocation, run_pipesort
+from harness.mounts import mount_bindfs, requires_fuse
+from harness.program import BINARY, EXIT_INVALID_INPUT, EXIT_REFUSED, Invocation, run_pipesort
 from harness.records import make_records, sort_records
 from harness.waiting import wait_until
 
@@ -94,18 +95,56 @@ def test_dangling_link_is_followed(start_writer, tmp_path):
     assert (tmp_path / "target").read_bytes() == RECORDS
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGKILL])
-def test_killed_get_leaves_no_file(start_cluster, tmp_path, signal_number):
-    cluster = start_cluster(nodes=1, disks=1)
+def start_slow_download(cluster, directory, hangup_handler=signal.SIG_DFL):
     cluster.put_bytes("input", RECORDS)
     cluster.throttle_workers("20KB/s")
-    options = {"preexec_fn": lambda: signal.signal(signal.SIGHUP, signal.SIG_DFL)}
-    download = cluster.spawn("get", "input", tmp_path / "output.dat", **options)
-    command = ["find", f"/proc/{download.process.pid}/fd", "-lname", f"{tmp_path}/*"]
+    options = {"preexec_fn": lambda: signal.signal(signal.SIGHUP, hangup_handler)}
+    download = cluster.spawn("get", "input", directory / "output.dat", **options)
+    command = ["find", f"/proc/{download.process.pid}/fd", "-lname", f"{directory}/*"]
     wait_until(lambda: subprocess.run(command, capture_output=True).stdout, "the output is open")
+    return download
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGKILL])
+def test_killed_get_leaves_no_file(start_cluster, tmp_path, signal_number):
+    download = start_slow_download(start_cluster(nodes=1, disks=1), tmp_path)
     download.process.send_signal(signal_number)
     assert download.wait(expected_exit_code=None).exit_code != 0
     assert list(tmp_path.iterdir()) == []
+
+
+@requires_fuse
+def test_hangup_leaves_no_file_on_a_file_system_without_anonymous_files(start_cluster, tmp_path):
+    (tmp_path / "backing").mkdir()
+    with mount_bindfs(tmp_path / "backing", tmp_path / "mount"):
+        download = start_slow_download(start_cluster(nodes=1, disks=1), tmp_path / "mount")
+        download.process.send_signal(signal.SIGHUP)
+        assert download.wait(expected_exit_code=None).exit_code != 0
+        wait_until(lambda: not os.listdir(tmp_path / "backing"), "the temporary file is gone")
+
+
+def test_get_under_nohup_ignores_a_hangup(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, disks=1)
+    download = start_slow_download(cluster, tmp_path, signal.SIG_IGN)
+    download.process.send_signal(signal.SIGHUP)
+    cluster.throttle_workers("1GB/s")
+    download.wait()
+    assert (tmp_path / "output.dat").read_bytes() == RECORDS
+
+
+def test_directory_without_read_permission_is_written_or_named_in_the_error(cluster, tmp_path):
+    def run_without_privileges(*arguments):
+        prefix = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.geteuid() == 0 else []
+        return subprocess.run([*prefix, BINARY, *arguments], input="", capture_output=True, text=True)
+
+    cluster.put_bytes("input", RECORDS)
+    tmp_path.chmod(0o300)
+    download = run_without_privileges("get", "input", tmp_path / "output.dat", "--cluster", cluster.client_config)
+    sort = run_without_privileges("sort-file", "-", tmp_path / "sorted.dat")
+    tmp_path.chmod(0o700)
+    assert download.returncode == 0, download.stderr
+    assert os.listdir(tmp_path) == ["output.dat"] and (tmp_path / "output.dat").read_bytes() == RECORDS
+    assert sort.returncode == EXIT_INVALID_INPUT and f"{tmp_path} for reading: Permission denied" in sort.stderr
 
 
 def test_sort_file_keeps_an_output_that_appears_during_the_sort(tmp_path):

@@ -90,7 +90,7 @@ void validate_tallies(const record::Tally& input, const OutputSummary& summary) 
 
 }  // namespace
 
-FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& stop) {
+FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& stop) try {
   const Stopwatch stopwatch;
   const record::SortKeyFormat format(options.record_size, options.key);
   validate_options(options);
@@ -153,6 +153,10 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   return {result.outputs.front().tally, result.run_count,
           result.spilled_bytes,         reread_bytes,
           stopwatch.get_seconds(),      result.outputs.front().dropped.tally().record_count()};
+} catch (const io::NoSpaceError& error) {
+  // The size of a stream is not known in advance.
+  throw RefusedError("the output and the temporary files do not fit: {}; free space, or add a --temp-directory",
+                     error.what());
 }
 
 }  // namespace pipesort::sort

@@ -18,6 +18,9 @@ void validate_directory(const fs::path& directory, std::string_view role) {
     throw InvalidInputError("{} {} is not a directory", role, directory.string());
   }
   io::File::require_anonymous_files(directory);
+  if (!io::get_file_system().open(directory, O_RDONLY | O_DIRECTORY, /*mode=*/0)) {
+    throw InvalidInputError("cannot open {} {} for reading: {}", role, directory.string(), describe_errno());
+  }
 }
 
 }  // namespace

@@ -12,6 +12,10 @@ constexpr std::size_t kMinBatchBytes = 64 * kKiB;
 constexpr std::size_t kMaxBatchBytes = 16 * kMiB;
 // The heap holds about 150 bytes for each page of the run store.
 constexpr std::size_t kPageMetadataDivisor = 100;
+// The order check copies the first and last key of the output, and of each part of it that a thread writes. A key can
+// have 1 MiB.
+constexpr std::size_t kKeyCopyCount = 12;
+constexpr std::size_t kKeyCopiesPerThread = 8;
 
 constexpr std::size_t kSampleDivisor = 200;
 // Merge threads synchronize twice per slice. These values give each of several threads a slice of about 1 MiB or more.
@@ -22,13 +26,15 @@ constexpr std::size_t kMemoryBytesPerMergeThread = 52 * kMiB;
 
 MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyFormat& format,
                        std::uint64_t record_count) {
-  const std::size_t usable_bytes = options.memory_bytes - std::min(options.memory_bytes, kProcessOverheadBytes);
+  const std::size_t overhead_bytes = kProcessOverheadBytes + kKeyCopyCount * format.get_sort_key_size();
+  const std::size_t usable_bytes = options.memory_bytes - std::min(options.memory_bytes, overhead_bytes);
   const std::size_t target_batch_bytes = std::clamp(usable_bytes / 100, kMinBatchBytes, kMaxBatchBytes);
   MemoryPlan plan{.chunk_record_count = divide_rounding_up(target_batch_bytes, format.get_tagged_size())};
   const std::size_t batch_bytes = plan.chunk_record_count * format.get_tagged_size();
   plan.buffer_size = round_up(batch_bytes, kIoAlignment) + 2 * kIoAlignment;
 
-  const std::size_t heap_bytes = get_sort_heap_bytes(format, batch_bytes);
+  const std::size_t heap_bytes =
+      get_sort_heap_bytes(format, batch_bytes) + kKeyCopiesPerThread * format.get_sort_key_size();
   const std::size_t thread_bytes = FileScanner::kBuffersPerThread * plan.buffer_size + heap_bytes;
   plan.thread_count = std::clamp<std::size_t>(usable_bytes / 3 / thread_bytes, 1, options.thread_count);
   if (record_count > 0) {
@@ -49,10 +55,9 @@ MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyForm
   const std::size_t fixed_bytes = plan.thread_count * thread_bytes + get_merge_heap_bytes(format, plan.store) +
                                   plan.sample_bytes + usable_bytes / kPageMetadataDivisor;
   if (usable_bytes < fixed_bytes + get_min_run_store_bytes(format)) {
-    throw RefusedError(
-        "memory={} is too small for record_size={}: at least {} bytes are needed", options.memory_bytes,
-        options.record_size,
-        round_up(kProcessOverheadBytes + 3 * (thread_bytes + get_min_run_store_bytes(format)) / 2, kMiB));
+    throw RefusedError("memory={} is too small for record_size={}: at least {} bytes are needed", options.memory_bytes,
+                       options.record_size,
+                       round_up(overhead_bytes + 3 * (thread_bytes + get_min_run_store_bytes(format)) / 2, kMiB));
   }
   plan.store.memory_bytes -= fixed_bytes;
   return plan;

@@ -16,6 +16,14 @@ TEST(UnitsTest, SizesTakeSiAndIecUnits) {
   EXPECT_EQ(parse_size("400TB"), 400'000'000'000'000);
 }
 
+TEST(UnitsTest, ExactSizeIsAWholeNumberOfBytes) {
+  for (const char* text : {"49.5", "100.001", "0.1KiB"})
+    EXPECT_THROW(parse_exact_size(text), InvalidInputError) << text;
+  for (std::uint64_t size = 0; size < 100'000; ++size) {
+    ASSERT_EQ(parse_exact_size(fmt::format("{}.{:03}kB", size / 1000, size % 1000)), size);
+  }
+}
+
 TEST(UnitsTest, AmbiguousAndMalformedSizesAreRefused) {
   for (const char* text : {"", "B", "MB", "-1", "-0", "256M", "10Gb", "1 MB ", "nan", "inf", "1e30", "0x10", "1,5MB"}) {
     EXPECT_THROW(parse_size(text), InvalidInputError) << text;
