@@ -25,6 +25,7 @@ class DatasetRegistry {
                   catalog::CatalogEntries& entries);
 
   bool has_name(const std::string& name) const { return ids_by_name_.contains(name); }
+  bool is_retired(std::uint64_t dataset_id) const { return retired_ids_.contains(dataset_id); }
   // Throws NotFoundError.
   DatasetPin get_by_name(const std::string& name) const;
   // Includes retired datasets. Returns null for an unknown ID.

@@ -15,9 +15,27 @@ Inventory::Inventory(const pb::Registration& registration) : registration_(regis
   }
 }
 
+// An import root lies in or beside the directory of its disk, so that is the disk whose path is the most similar.
+std::uint32_t Inventory::find_imported_disk_index(const pb::Replica& replica) const {
+  int best_index = static_cast<int>(replica.disk_index() % std::max(1, registration_.disks_size()));
+  if (replica.imported().is_external()) return best_index;
+  const std::string& path = replica.imported().path();
+  const auto count_common_components = [&](int disk_index) {
+    const std::string directory = registration_.disks(disk_index).directory() + "/";
+    return std::count(path.begin(), std::ranges::mismatch(path, directory).in1, '/');
+  };
+  for (int index = 0; index < registration_.disks_size(); ++index) {
+    const bool is_other_file_system =
+        registration_.disks(index).file_system_id() != registration_.disks(best_index).file_system_id();
+    const bool contains_file = path.starts_with(registration_.disks(index).directory() + "/");
+    if ((is_other_file_system || contains_file) && count_common_components(index) > count_common_components(best_index))
+      best_index = index;
+  }
+  return best_index;
+}
+
 std::optional<std::uint32_t> Inventory::find_disk_index(std::uint64_t file_id, const pb::Replica& replica) const {
-  // The disk of an imported file only selects an I/O queue.
-  if (replica.has_imported()) return replica.disk_index() % std::max(1, registration_.disks_size());
+  if (replica.has_imported()) return find_imported_disk_index(replica);
   if (files_.contains({file_id, replica.disk_index()})) return replica.disk_index();
   const auto entry = files_.lower_bound({file_id, 0});
   if (entry == files_.end() || entry->first != file_id) return std::nullopt;

@@ -24,6 +24,8 @@ class Inventory {
   std::optional<std::uint32_t> find_disk_index(std::uint64_t file_id, const pb::Replica& replica) const;
 
  private:
+  std::uint32_t find_imported_disk_index(const pb::Replica& replica) const;
+
   const pb::Registration& registration_;
   // File ID and disk index.
   std::set<std::pair<std::uint64_t, std::uint32_t>> files_;

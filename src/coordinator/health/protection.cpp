@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <optional>
-#include "storage/peer_protocol.h"
+
+#include "util/numeric.h"
 
 namespace pipesort::coordinator {
 
@@ -62,10 +63,10 @@ int Protection::get_replica_tolerance(const pb::DataFile& file) const {
     const pb::DamagedFile* damage = find_counted_damage(file.id(), replica);
     if (damage == nullptr) continue;
     for (const pb::ByteRange& range : damage->ranges()) {
-      // A reader takes each of its requests from one replica.
-      const std::uint64_t end = std::max(range.end(), range.end() + storage::kMaxTransferSize);
-      domain_count =
-          std::min(domain_count, count_domains(subtract_saturating(range.start(), storage::kMaxTransferSize), end));
+      // A reader takes each record from one replica.
+      const std::uint64_t margin = subtract_saturating(index_.get_manifest().header().record_size(), 1);
+      const std::uint64_t end = std::max(range.end(), range.end() + margin);
+      domain_count = std::min(domain_count, count_domains(subtract_saturating(range.start(), margin), end));
     }
   }
   return domain_count - 1;

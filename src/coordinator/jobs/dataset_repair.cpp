@@ -6,6 +6,7 @@
 #include "coordinator/health/protection.h"
 #include "coordinator/health/racks.h"
 #include "coordinator/jobs/key_index_tasks.h"
+#include "coordinator/jobs/shared_readers.h"
 #include "coordinator/protection/parity_tasks.h"
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/job_support.h"
@@ -17,7 +18,7 @@ DatasetRepair::DatasetRepair(JobContext& context, ManifestPointer manifest, bool
     : context_(context),
       manifest_(std::move(manifest)),
       should_scrub_(should_scrub),
-      tasks_(context),
+      tasks_(context, TaskGroup::Release::kAtOnce, TaskGroup::PermanentFailure::kReport),
       encoding_(context),
       is_parity_scrub_due_(should_scrub) {}
 
@@ -32,7 +33,9 @@ double DatasetRepair::get_progress() const {
 }
 
 void DatasetRepair::start_next_step() {
-  if (start_confirmation() || start_scrub() || start_copies() || start_encoding() || start_parity_scrub()) return;
+  if (start_confirmation() || start_scrub() || start_shared_readers() || start_copies() || start_encoding() ||
+      start_parity_scrub())
+    return;
   if (pb::Manifest manifest = *manifest_; remove_superseded_replicas(manifest) > 0)
     commit_manifest(std::move(manifest));
   if (start_key_indexes()) return;
@@ -135,11 +138,25 @@ void DatasetRepair::apply_scrub(const TaskOutcomes& outcomes) {
                      fmt::format("dataset {}: replica_count={}", manifest_->header().name(), intact_replicas.size()));
 }
 
+bool DatasetRepair::start_shared_readers() {
+  if (shared_reader_count_ == kMaxAttemptCount) return false;
+  TaskSpecs specs = plan_shared_readers(*manifest_, context_.get_workers(), shared_reader_count_);
+  if (specs.empty()) return false;
+  ++shared_reader_count_;
+  run_step("check", std::move(specs), /*byte_count=*/0, [this](const TaskOutcomes& outcomes) {
+    if (pb::Manifest manifest = *manifest_; apply_shared_readers(manifest, outcomes) > 0)
+      commit_manifest(std::move(manifest));
+  });
+  return true;
+}
+
 bool DatasetRepair::start_copies() {
   if (copy_count_ == kMaxAttemptCount) return false;
   const WorkerMap& workers = context_.get_workers();
-  CopyPlan plan = has_parity() ? plan_rebuilds(storage::ParityIndex(manifest_), workers, avoided_workers_)
-                               : plan_copies(*manifest_, workers, DrainPolicy::kVacate, avoided_workers_);
+  CopyPlan plan = has_parity()
+                      ? plan_rebuilds(storage::ParityIndex(manifest_), workers, avoided_workers_, DrainPolicy::kVacate,
+                                      /*generate_write_id=*/{}, avoided_disks_)
+                      : plan_copies(*manifest_, workers, DrainPolicy::kVacate, avoided_workers_, avoided_disks_);
   if (!plan.space_shortage.empty()) failure_ = plan.space_shortage;
   if (plan.specs.empty()) return false;
   try {
@@ -186,6 +203,7 @@ void DatasetRepair::finish_copies() {
     }
     scrubbed_replicas_.insert(copies.new_replicas.begin(), copies.new_replicas.end());
     avoided_workers_ = copies.failed_workers;
+    avoided_disks_.insert(copies.failed_disks.begin(), copies.failed_disks.end());
     if (!copies.failure.empty()) failure_ = copies.failure;
     // The confirmation finds the bad sources behind failed copies, and targets whose disks have changed since.
     is_confirmation_due_ = is_encoding_due_ = true;

@@ -38,6 +38,7 @@ class DatasetRepair {
   void start_next_step();
   bool start_confirmation();
   bool start_scrub();
+  bool start_shared_readers();
   bool start_copies();
   bool start_encoding();
   bool start_parity_scrub();
@@ -76,6 +77,7 @@ class DatasetRepair {
   // Each step is limited to kMaxAttemptCount attempts. Confirmations count only while they fail.
   int confirmation_count_ = 0;
   int scrub_count_ = 0;
+  int shared_reader_count_ = 0;
   int copy_count_ = 0;
   int encoding_count_ = 0;
   int parity_scrub_count_ = 0;
@@ -83,6 +85,7 @@ class DatasetRepair {
   // The replicas that this repair has read or written.
   std::set<ReplicaId> scrubbed_replicas_;
   std::set<std::string> avoided_workers_;
+  DiskIdSet avoided_disks_;
   // The reason to report if protection remains missing.
   std::string failure_ = "too few failure domains accept data";
   // Why some check has failed at its last attempt.

@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
+#include "coordinator/jobs/shared_readers.h"
 #include "coordinator/tasks/job_support.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "record/tally.h"
 
 namespace pipesort::coordinator {
 namespace {
-
-// Any worker can read a shared file. This many are listed, so that reads survive the loss of two.
-constexpr std::size_t kSharedReaderCount = 3;
 
 // Returns the largest piece, in records, that gives the average worker the number of files that placement asks for.
 std::uint64_t choose_piece_record_count(const pb::ImportRequest& request, const std::vector<ImportSource>& sources,

@@ -21,6 +21,8 @@ std::set<std::uint64_t> list_files_to_rebuild(const storage::ParityIndex& index,
   for (const pb::Section& section : sections) {
     for (const pb::DataFile& file : section.content().files()) {
       if (!list_usable_replicas(workers, file).empty()) continue;
+      // Damaged replicas may complete each other.
+      if (!protection.can_rebuild(file.id()) && protection.get_file_tolerance(file) >= 0) continue;
       file_ids.insert(file.id());
       if (!protection.can_rebuild(file.id())) unavailable_files.push_back(&file);
     }
@@ -132,7 +134,7 @@ std::map<std::string, std::vector<pb::Section>> assign_sections(const ManifestPo
     const auto is_remote = [&](const pb::Replica& replica) { return replica.worker() != reader; };
     for (pb::DataFile& file : *section.mutable_content()->mutable_files()) {
       if (!std::ranges::all_of(file.replicas(), is_remote)) {
-        remove_replicas(file, is_remote);
+        if (!list_usable_replicas(workers, file).empty()) remove_replicas(file, is_remote);
       } else if (!file.replicas().empty() && !index.get_group_indexes(file.id()).empty()) {
         // Only the holder reports a bad replica, so another reader must be able to rebuild the file.
         rebuilt_file_ids.push_back(file.id());

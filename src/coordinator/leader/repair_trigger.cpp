@@ -16,33 +16,60 @@ constexpr int kMaxDoublingCount = 6;
 
 }  // namespace
 
-bool RepairTrigger::has_repairable_dataset() const {
-  return std::ranges::any_of(cluster_.datasets.list_named(), [this](const DatasetPin& dataset) {
-    return dataset->get_recent_condition(cluster_.membership).is_repairable;
+void RepairTrigger::handle_tick() {
+  if (cluster_.membership.is_awaiting_workers()) return;
+  const bool has_repair = std::ranges::any_of(queue_.get_jobs(), [](const auto& entry) {
+    return entry.second->get_request().has_repair() && !entry.second->get_request().repair().scrub();
   });
+  if (has_repair) interrupt_scrub();
+  const bool may_submit = !has_repair && !queue_.is_full();
+  if (may_submit && encode_new_datasets()) return;
+  const double now = cluster_.term.get_seconds();
+  if (now - checked_seconds_ < cluster_.term.options.repair_delay_seconds / kChecksPerDelay) return;
+  checked_seconds_ = now;
+  check_datasets(may_submit);
 }
 
-void RepairTrigger::handle_tick() {
-  const auto is_repair = [](const auto& entry) { return entry.second->get_request().has_repair(); };
-  if (std::ranges::any_of(queue_.get_jobs(), is_repair)) return;
+void RepairTrigger::interrupt_scrub() {
+  // Beside an urgent job, a repair does not go first, so the scrub would only start again.
+  if (std::ranges::any_of(queue_.get_jobs(), [](const auto& entry) { return entry.second->is_urgent(); })) return;
+  for (const auto& [job_id, job] : queue_.get_jobs()) {
+    // In its other phases, it restores protection itself.
+    if (job->is_running() && job->get_request().repair().scrub() && job->get_record().status().phase() == "check") {
+      job->request_requeue("scrub_interrupted", "a repair goes first");
+    }
+  }
+}
 
-  if (cluster_.membership.is_awaiting_workers() || queue_.is_full() || encode_new_datasets()) return;
+void RepairTrigger::check_datasets(bool may_submit) {
   const double now = cluster_.term.get_seconds();
   const double delay_seconds = cluster_.term.options.repair_delay_seconds;
-  if (now - checked_seconds_ < delay_seconds / kChecksPerDelay) return;
-  checked_seconds_ = now;
-  if (!has_repairable_dataset()) {
-    repairable_since_seconds_.reset();
-    attempt_count_ = 0;
-    return;
+  std::map<std::uint64_t, RepairNeed> previous_needs = std::exchange(needs_, {});
+  std::vector<DatasetPin> selected_datasets;
+  bool is_any_due = false;
+  for (const DatasetPin& dataset : cluster_.datasets.list_all()) {
+    const DatasetCondition& condition = dataset->get_recent_condition(cluster_.membership);
+    if (!condition.is_repairable && !condition.has_bad_replica) continue;
+    if (cluster_.datasets.is_retired(dataset->get_id()) && condition.needed_draining_workers.empty()) continue;
+    RepairNeed& need = needs_[dataset->get_id()] = previous_needs[dataset->get_id()];
+    // One repair shows whether bad replicas that cannot be replaced are really bad.
+    if (need.attempt_count > 0 && (!may_submit || !condition.is_repairable)) continue;
+    const double since_seconds = need.since_seconds.value_or(now);
+    need.since_seconds = since_seconds;
+    const bool is_due =
+        now - since_seconds >= std::ldexp(delay_seconds, std::min(need.attempt_count, kMaxDoublingCount));
+    if (is_due || need.attempt_count == 0) selected_datasets.push_back(dataset);
+    is_any_due |= is_due;
   }
-  repairable_since_seconds_ = repairable_since_seconds_.value_or(now);
-  const double wait_seconds = std::ldexp(delay_seconds, std::min(attempt_count_, kMaxDoublingCount));
-  if (now - *repairable_since_seconds_ < wait_seconds) return;
-
-  repairable_since_seconds_.reset();
-  ++attempt_count_;
-  submit_repair({}, fmt::format("datasets have lacked replicas for {} s", wait_seconds));
+  if (!is_any_due || !may_submit) return;
+  pb::RepairRequest repair;
+  for (const DatasetPin& dataset : selected_datasets) {
+    RepairNeed& need = needs_.at(dataset->get_id());
+    need = {.attempt_count = need.attempt_count + 1};
+    repair.add_datasets(dataset->get_header().name());
+  }
+  submit_repair(repair, fmt::format("dataset_count={} lack protection after repair_delay={} s", repair.datasets_size(),
+                                    delay_seconds));
 }
 
 bool RepairTrigger::encode_new_datasets() {

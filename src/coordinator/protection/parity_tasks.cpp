@@ -33,8 +33,12 @@ std::vector<std::vector<std::uint64_t>> list_columns(const pb::ParityGroup& grou
 class RebuildPlanner {
  public:
   RebuildPlanner(const storage::ParityIndex& index, const WorkerMap& workers,
-                 const std::set<std::string>& avoided_workers)
-      : index_(index), header_(index.get_manifest().header()), workers_(workers), avoided_workers_(avoided_workers) {}
+                 const std::set<std::string>& avoided_workers, const DiskIdSet& avoided_disks)
+      : index_(index),
+        header_(index.get_manifest().header()),
+        workers_(workers),
+        avoided_workers_(avoided_workers),
+        avoided_disks_(avoided_disks) {}
 
   CopyPlan plan(DrainPolicy policy, const std::function<std::uint64_t()>& generate_write_id) && {
     const Protection protection(index_, workers_);
@@ -149,7 +153,7 @@ class RebuildPlanner {
     };
     const bool is_data = home_workers_.contains(file.id());
     if (neighbors.column_holders.empty()) neighbors.column_holders.insert(home_workers_[file.id()]);
-    using Cost = std::tuple<int, bool, bool, std::uint64_t, std::uint64_t, std::uint64_t, std::uint64_t>;
+    using Cost = std::tuple<bool, int, bool, bool, std::uint64_t, std::uint64_t, std::uint64_t, std::uint64_t>;
     std::optional<std::pair<Cost, DiskId>> best;
     for (const WorkerInfo* worker : list_writable_workers(workers_)) {
       const int conflict_count = count_conflicts(*worker);
@@ -162,7 +166,8 @@ class RebuildPlanner {
         const DiskId disk{worker->name, disk_index};
         if (!space_.has_room(disk, byte_count)) continue;
         const bool is_avoided = avoided_workers_.contains(worker->name) || slow_disks_.contains(disk);
-        const Cost cost{conflict_count,
+        const Cost cost{avoided_disks_.contains(disk),
+                        conflict_count,
                         is_avoided,
                         is_apart,
                         added_data_bytes,
@@ -252,6 +257,7 @@ class RebuildPlanner {
   const pb::DatasetHeader& header_;
   const WorkerMap& workers_;
   const std::set<std::string>& avoided_workers_;
+  const DiskIdSet& avoided_disks_;
   const DiskIdSet slow_disks_ = select_slow_disks(workers_);
   const bool covers_racks_ = can_parity_survive_rack_loss(workers_);
   PlannedSpace space_{workers_};
@@ -285,8 +291,9 @@ void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& 
 
 CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& workers,
                        const std::set<std::string>& avoided_workers, DrainPolicy policy,
-                       const std::function<std::uint64_t()>& generate_write_id) {
-  return RebuildPlanner(index, workers, add_slow_workers(workers, avoided_workers)).plan(policy, generate_write_id);
+                       const std::function<std::uint64_t()>& generate_write_id, const DiskIdSet& avoided_disks) {
+  return RebuildPlanner(index, workers, add_slow_workers(workers, avoided_workers), avoided_disks)
+      .plan(policy, generate_write_id);
 }
 
 pb::Manifest remove_lost_columns(const storage::ParityIndex& index, const WorkerMap& workers) {

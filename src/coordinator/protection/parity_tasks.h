@@ -22,7 +22,8 @@ void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& 
 // target has kept all parts, so the caller must confirm those files.
 CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& workers,
                        const std::set<std::string>& avoided_workers, DrainPolicy policy = DrainPolicy::kVacate,
-                       const std::function<std::uint64_t()>& generate_write_id = {});
+                       const std::function<std::uint64_t()>& generate_write_id = {},
+                       const DiskIdSet& avoided_disks = {});
 
 // Returns the manifest without the columns of data files that have no usable replica. Its groups have the tolerances
 // that rebuilding those files in further domains would give them. It is for planning only.

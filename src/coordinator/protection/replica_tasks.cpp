@@ -15,10 +15,11 @@ namespace {
 // Chooses targets for one plan.
 class TargetChooser {
  public:
-  TargetChooser(const WorkerMap& workers, const std::set<std::string>& avoided_workers)
+  TargetChooser(const WorkerMap& workers, const std::set<std::string>& avoided_workers, const DiskIdSet& avoided_disks)
       : space_(workers),
-        placements_{make_placement(workers, avoided_workers, select_slow_disks(workers)),
-                    make_placement(workers, avoided_workers), make_placement(workers)} {}
+        placements_{make_placement(workers, avoided_workers, add_slow_disks(workers, avoided_disks)),
+                    make_placement(workers, avoided_workers, avoided_disks), make_placement(workers, {}, avoided_disks),
+                    make_placement(workers)} {}
 
   // Returns nothing if no disk outside `used_domains` and source.avoided_rack has room. If there is such a disk, it
   // then sets `shortage`.
@@ -40,9 +41,14 @@ class TargetChooser {
   }
 
  private:
+  static DiskIdSet add_slow_disks(const WorkerMap& workers, DiskIdSet disks) {
+    disks.merge(select_slow_disks(workers));
+    return disks;
+  }
+
   PlannedSpace space_;
   // In order of preference.
-  std::array<ReplicaPlacement, 3> placements_;
+  std::array<ReplicaPlacement, 4> placements_;
 };
 
 struct PendingCopy {
@@ -140,7 +146,7 @@ std::vector<std::string> list_holder_domains(const pb::DataFile& file, const Wor
 }
 
 CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, DrainPolicy policy,
-                     const std::set<std::string>& avoided_workers) {
+                     const std::set<std::string>& avoided_workers, const DiskIdSet& avoided_disks) {
   const pb::DatasetHeader& header = manifest.header();
   std::vector<const pb::DataFile*> files = list_files(manifest);
   const ReplicationTarget required = get_replication_target(header, workers);
@@ -152,7 +158,7 @@ CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, Dra
   CopyPlan plan;
   if (files.empty()) return plan;
 
-  TargetChooser chooser(workers, add_slow_workers(workers, avoided_workers));
+  TargetChooser chooser(workers, add_slow_workers(workers, avoided_workers), avoided_disks);
   for (const PendingCopy& pending : schedule_copies(files, workers, header.record_size())) {
     ReplicaSpread spread = get_replica_spread(pending.file, workers, policy);
     while (!required.is_met(spread)) {
@@ -194,18 +200,21 @@ CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
     const TaskOutcome& outcome = entry.second;
     result.has_target_failed |= !outcome.has_succeeded() && !outcome.report.failure().is_loss();
     std::set<std::uint64_t> copied_file_ids;
+    std::set<std::uint64_t> unwritten_file_ids;
     for (const pb::FileResult& file_result : outcome.report.dataset_result().files()) {
       if (file_result.failure().empty()) {
         copied_file_ids.insert(file_result.file_id());
       } else {
         result.failure = attribute_error(worker, file_result.failure());
         result.has_target_failed |= !file_result.is_source_unavailable();
+        if (!file_result.is_source_unavailable()) unwritten_file_ids.insert(file_result.file_id());
       }
     }
     for (const pb::CopyTask::File& copy : outcome.spec.copy().files()) {
       const std::string& target = copy.target_worker().empty() ? worker : copy.target_worker();
       if (!copied_file_ids.contains(copy.source().id())) {
         result.failed_workers.insert({worker, target});
+        if (unwritten_file_ids.contains(copy.source().id())) result.failed_disks.emplace(target, copy.disk_index());
         continue;
       }
       pb::DataFile& file = *files_by_id.at(copy.source().id());

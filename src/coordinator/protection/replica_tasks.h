@@ -66,7 +66,7 @@ struct CopyPlan {
 // ReplicationTarget, as far as others are available. Workers in `avoided_workers` receive a copy only where no other
 // worker can.
 CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, DrainPolicy policy,
-                     const std::set<std::string>& avoided_workers);
+                     const std::set<std::string>& avoided_workers, const DiskIdSet& avoided_disks = {});
 
 struct CopyResult {
   // Worker and file ID.
@@ -76,6 +76,9 @@ struct CopyResult {
   std::string failure;
   // Some copy failed for another reason than an unavailable source or the loss of the target.
   bool has_target_failed = false;
+  // The target disks of the files that failed although they had a source. Later plans take them as `avoided_disks`,
+  // which get a file only where no other disk can.
+  DiskIdSet failed_disks = {};
 };
 
 // Adds the replicas that copy tasks created to `manifest`. Each replaces an earlier replica on the same worker.

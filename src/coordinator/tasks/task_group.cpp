@@ -93,7 +93,8 @@ void TaskGroup::handle_report(const std::string& worker, const pb::TaskReport& r
   if (report.state() != pb::TaskReport::running) total.MergeFrom(report);
   total.set_processed_bytes(task_bytes);
   if (report.state() == pb::TaskReport::running) return;
-  if (report.state() == pb::TaskReport::failed && report.failure().cause() == pb::TaskFailure::permanent) {
+  if (report.state() == pb::TaskReport::failed && report.failure().cause() == pb::TaskFailure::permanent &&
+      permanent_failure_ == PermanentFailure::kThrow) {
     throw_task_failure(worker, report);
   }
   release_ == Release::kAtOnce ? context_.release_task(task.task_id) : ended_task_ids_.push_back(task.task_id);

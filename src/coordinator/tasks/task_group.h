@@ -40,13 +40,18 @@ class TaskGroup {
   // When a task that has ended is released.
   enum class Release : std::uint8_t { kAtOnce, kOnDestruction };
 
-  explicit TaskGroup(JobContext& context, Release release = Release::kAtOnce) : context_(context), release_(release) {}
+  // Whether the permanent failure of a task is thrown as an Error, which fails the job at once, or is its outcome.
+  enum class PermanentFailure : std::uint8_t { kThrow, kReport };
+
+  explicit TaskGroup(JobContext& context, Release release = Release::kAtOnce,
+                     PermanentFailure permanent_failure = PermanentFailure::kThrow)
+      : context_(context), release_(release), permanent_failure_(permanent_failure) {}
   TaskGroup(const TaskGroup&) = delete;
   TaskGroup& operator=(const TaskGroup&) = delete;
   ~TaskGroup();
 
   // The previous run must have ended. `on_done` may call run() or destroy the group; it is called from inside run() if
-  // `specs` is empty. A permanent failure of a task is thrown as an Error, which fails the job at once.
+  // `specs` is empty.
   void run(TaskSpecs specs, Callback on_done);
 
   // Returns the sum over the tasks of the latest run.
@@ -66,6 +71,7 @@ class TaskGroup {
 
   JobContext& context_;
   const Release release_;
+  const PermanentFailure permanent_failure_;
   std::map<std::string, RunningTask> running_tasks_;
   std::vector<TaskId> ended_task_ids_;
   TaskOutcomes outcomes_;

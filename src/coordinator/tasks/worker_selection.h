@@ -35,8 +35,9 @@ DiskIdSet select_slow_disks(const WorkerMap& workers);
 // Counts those of workers that are down too.
 std::size_t count_known_failure_domains(const WorkerMap& workers);
 
-// Returns `requested_count`, or if that is zero the default: 2, or 1 in a single failure domain. Throws
-// InvalidInputError if the cluster has too few failure domains, and RefusedError if too few accept data now.
+// Returns `requested_count`, or if that is zero the default: 2, or 1 if the workers that are not draining, up or down,
+// have a single failure domain. Throws InvalidInputError if the cluster has too few failure domains, and RefusedError
+// if too few accept data now.
 std::uint32_t resolve_replica_count(std::uint32_t requested_count, const WorkerMap& workers);
 
 // Returns the names of the live workers in natural order. Throws RefusedError if there is none.

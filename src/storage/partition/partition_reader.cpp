@@ -147,7 +147,7 @@ struct PartitionReader::State {
   }
 
   // Call while handling the failure of the next piece. Rethrows it if no other source is left.
-  void fail_over(const Error& error) {
+  void fail_over(const Error& error, bool is_bad_replica) {
     FileSources& file = files[pieces[next_piece_index].file_index];
     // It need not be the first source, because a later read may have changed their order.
     const std::string address = reads.front().read ? reads.front().read->get_address() : kParityAddress;
@@ -155,9 +155,28 @@ struct PartitionReader::State {
     failed_addresses.insert(address);
     // The later reads hold the buffers, and may be waiting for the same source.
     reads.clear();
-    if (++failure_count > file.sources.size() || file.sources.size() == 1) throw;
+    if (is_bad_replica && address != kParityAddress) bad_replica_addresses.insert(address);
+    if (++failure_count > file.sources.size() || file.sources.size() == 1) {
+      if (bad_replica_addresses.size() < 2 || pieces[next_piece_index].record_count == 1) throw;
+      return split_next_piece();
+    }
     spdlog::warn("replica_failover file_id={} error={}", format_id(file.info.file_id), quote_log_value(error.what()));
     std::rotate(source, source + 1, file.sources.end());
+  }
+
+  // Replicas whose bad blocks differ complete each other.
+  void split_next_piece() {
+    Extent& piece = pieces[next_piece_index];
+    const Extent first_half{piece.file_index, piece.first_record, piece.record_count / 2};
+    piece.first_record += first_half.record_count;
+    piece.record_count -= first_half.record_count;
+    pieces.insert(pieces.begin() + static_cast<std::ptrdiff_t>(next_piece_index), first_half);
+    reset_failures();
+  }
+
+  void reset_failures() {
+    failure_count = 0;
+    bad_replica_addresses.clear();
   }
 
   StorageContext context;
@@ -170,6 +189,8 @@ struct PartitionReader::State {
   // Failed attempts at the next piece. The limit is one more than the number of sources, because the first attempt
   // may have failed long ago, on a source that has recovered.
   std::size_t failure_count = 0;
+  // The sources of those attempts that have answered, but could not read their replica.
+  std::set<std::string> bad_replica_addresses;
   // Of the pieces from next_piece_index on.
   std::deque<PendingPiece> reads;
 };
@@ -220,12 +241,14 @@ Buffer PartitionReader::read_next(const std::stop_token& stop) {
       if (!buffer) continue;
       state.reads.pop_front();
       ++state.next_piece_index;
-      state.failure_count = 0;
+      state.reset_failures();
       return buffer;
     } catch (const BadReplicaError& error) {
-      state.fail_over(error);
+      state.fail_over(error, /*is_bad_replica=*/true);
+    } catch (const RemoteReplicaError& error) {
+      state.fail_over(error, /*is_bad_replica=*/true);
     } catch (const UnavailableError& error) {
-      state.fail_over(error);
+      state.fail_over(error, /*is_bad_replica=*/false);
     }
   }
   return {};

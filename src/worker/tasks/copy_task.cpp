@@ -13,9 +13,17 @@ constexpr std::size_t kMinRebuildBytes = 8 * kMiB;
 using CopiedFiles = std::vector<const pb::CopyTask::File*>;
 
 // Removes unreachable sources from `addresses`, so that each further file does not wait for them.
-void copy_records(TaskRun& run, const storage::PartitionReader::Options& options, const pb::DataFile& file,
+void copy_records(TaskRun& run, storage::PartitionReader::Options options, pb::DataFile file,
                   storage::WorkerAddresses& addresses, storage::FileWriter& writer, const std::stop_token& stop) {
   const storage::StorageContext& storage = run.get_context().storage;
+  // A record may touch a bad block in each replica, so those are read as files of single bytes.
+  if (!options.parity && file.replicas_size() > 1 &&
+      std::ranges::none_of(file.replicas(), &pb::Replica::has_imported)) {
+    const std::uint64_t record_size = std::exchange(options.record_size, 1);
+    options.first_record *= record_size;
+    options.record_count = std::min(options.record_count, file.record_count()) * record_size;
+    file.set_record_count(file.record_count() * record_size);
+  }
   storage::PartitionReader reader(storage, options, storage::make_single_file_partition(file), addresses, stop);
   try {
     while (Buffer buffer = reader.read_next(stop)) {
