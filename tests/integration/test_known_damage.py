@@ -6,11 +6,12 @@ import pytest
 from harness.corruption import flip_byte
 from harness.disk_images import use_disk_images
 from harness.program import EXIT_FAILED
-from harness.records import assert_same_records, make_records
-from harness.stored_files import get_condition, get_node_index, list_locations, set_repair_delay
+from harness.records import assert_same_records, make_records, sort_records
+from harness.stored_files import get_condition, get_node_index, list_locations, set_repair_delay, wait_for_phase
 from harness.waiting import wait_until
 
 RECORDS = make_records(60_000)
+CHECKSUM_BLOCK_BYTES = 16 << 10
 
 
 @pytest.fixture
@@ -76,3 +77,38 @@ def test_read_of_a_dead_ext4_disk_marks_it_as_failed(cluster):
         assert_same_records(cluster.get_bytes("data"), RECORDS)
         wait_until(lambda: cluster.list_nodes()["worker-0"]["disks"][1]["failure"], "the disk has failed", 20)
         assert get_condition(cluster) == ("degraded", 0)
+
+
+def damage_both_replicas(cluster, second_offset):
+    cluster.put_bytes("data", RECORDS)
+    first, second = list_locations(cluster)[0]
+    flip_byte(first["path"], 7)
+    flip_byte(second["path"], second_offset)
+
+
+@pytest.mark.parametrize("block_distance", [1, 2, 8])
+def test_repair_combines_replicas_whose_bad_blocks_are_close(cluster, block_distance):
+    damage_both_replicas(cluster, block_distance * CHECKSUM_BLOCK_BYTES)
+    cluster.run("repair", "--scrub")
+    assert get_condition(cluster) == ("healthy", 1)
+    assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+def test_each_reader_combines_two_damaged_replicas(cluster):
+    damage_both_replicas(cluster, 2 * CHECKSUM_BLOCK_BYTES)
+    assert_same_records(cluster.get_bytes("data"), RECORDS)
+    cluster.run("verify", "data")
+    cluster.run("export", "data", "out")
+    assert get_condition(cluster) == ("degraded", 0)
+    cluster.run("sort", "data", "sorted", "--job-id", "sort", "--detach")
+    wait_for_phase(cluster, "sort", "waiting_for_input")
+    set_repair_delay(cluster, "1s")
+    cluster.run("wait", "sort")
+    assert_same_records(cluster.get_bytes("sorted"), sort_records(RECORDS))
+
+
+def test_same_bad_block_in_both_replicas_makes_the_dataset_unavailable(cluster):
+    damage_both_replicas(cluster, second_offset=9)
+    for command in (["verify", "data"], ["repair"], ["sort", "data", "sorted"]):
+        cluster.run(*command, expected_exit_code=EXIT_FAILED)
+    assert get_condition(cluster) == ("unavailable", 0)

@@ -92,3 +92,29 @@ def test_disk_moves_to_another_worker_before_the_first_has_noticed(start_cluster
         restart_with_disks(cluster, 1, [0, 1, 2])
         wait_until(lambda: str(moved_disk) in str(list_locations(cluster)), "the moved files are listed", 20)
         assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+def test_imported_file_follows_its_disk_to_another_index(start_cluster):
+    cluster = start_cluster(nodes=2, disks=2)
+    cluster.write_import_file(0, 0, "part", RECORDS)
+    cluster.run("import", "data", "--glob", "part")
+    restart_with_disks(cluster, 0, [1, 0])
+    other_disk = cluster.list_disks(0)[1]
+    other_disk.rename(other_disk.with_name("disk-unmounted"))
+    wait_until(lambda: cluster.list_nodes()["worker-0"]["disks"][0]["failure"], "the other disk has failed")
+    assert get_condition(cluster) == ("healthy", 0)
+    assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+@pytest.mark.xfail(strict=True, reason="an imported file is found only under the path that it had at the import")
+def test_imported_file_follows_its_disk_to_another_mount_point(start_cluster):
+    cluster = start_cluster(nodes=1, disks=2)
+    cluster.write_import_file(0, 0, "part", RECORDS)
+    cluster.run("import", "data", "--glob", "part")
+    cluster.stop()
+    first_disk, second_disk = cluster.list_disks(0)
+    temporary_path = first_disk.rename(first_disk.with_name("temporary"))
+    second_disk.rename(first_disk)
+    temporary_path.rename(second_disk)
+    cluster.start()
+    cluster.run("verify", "data")

@@ -20,33 +20,68 @@ Command add_node_operation(Context& context, Command nodes, const std::string& n
   return command;
 }
 
-// Throws RefusedError if the worker cannot become empty without the operator.
-pb::NodeStatus get_draining_node(Context& context, const std::string& worker) {
+// The state of an unknown worker is `down`.
+pb::NodeStatus get_node_status(Context& context, const std::string& worker) {
   const pb::NodeList list = context.get_api().list_nodes();
   const auto node = std::ranges::find(list.nodes(), worker, &pb::NodeStatus::name);
-  if (node == list.nodes().end() || node->state() == pb::NodeStatus::down || node->state() == pb::NodeStatus::up) {
+  if (node != list.nodes().end()) return *node;
+  pb::NodeStatus status;
+  status.set_state(pb::NodeStatus::down);
+  return status;
+}
+
+// Throws RefusedError if the worker cannot become empty without the operator.
+void check_draining_node(const std::string& worker, const pb::NodeStatus& node) {
+  if (node.state() == pb::NodeStatus::down || node.state() == pb::NodeStatus::up) {
     throw RefusedError("worker {} is down or no longer draining, so it cannot delete its records", worker);
   }
-  if (node->remaining_exports().empty()) return *node;
+  if (node.remaining_exports().empty()) return;
   throw RefusedError(
       "worker {} holds a part of the exports [{}]; write each again with `export --replace`, or remove it with "
       "`unexport`, and then repeat this command",
-      worker, fmt::join(node->remaining_exports(), ", "));
+      worker, fmt::join(node.remaining_exports(), ", "));
+}
+
+void refuse_unwritable_disks(const pb::NodeStatus& node) {
+  for (const pb::DiskStatus& disk : node.disks()) {
+    if (disk.failure().empty() && disk.write_failure().empty()) continue;
+    throw RefusedError(
+        "no dataset needs worker {} any more, but it cannot delete its copies in {}: {}; stop the worker, erase that "
+        "disk, and run `nodes remove`",
+        node.name(), disk.directory(), disk.failure().empty() ? disk.write_failure() : disk.failure());
+  }
+}
+
+void repair_remaining_datasets(Context& context, const pb::NodeStatus& node) {
+  pb::JobRequest request;
+  *request.mutable_repair()->mutable_datasets() = node.remaining_datasets();
+  const pb::JobStatus repair = follow_job(context, context.get_api().submit_job(prepare_submission(request)));
+  if (repair.state() != pb::JobStatus::succeeded) report_job(context, repair);
 }
 
 void retire_node(Context& context, const std::string& worker) {
   constexpr Seconds kPollInterval{0.25};
   context.get_api().drain_node(worker);
-  pb::JobRequest request;
-  request.mutable_repair();
-  const pb::JobStatus repair = follow_job(context, context.get_api().submit_job(prepare_submission(request)));
-  if (repair.state() != pb::JobStatus::succeeded) report_job(context, repair);
-  for (std::string reported_names;; sleep_for(kPollInterval, {})) {
-    const pb::NodeStatus node = get_draining_node(context, worker);
-    if (node.state() == pb::NodeStatus::drained && !node.is_deleting()) return;
-    const std::string names = fmt::to_string(fmt::join(node.remaining_datasets(), ", "));
-    if (std::exchange(reported_names, names) == names || names.empty() || context.is_quiet()) continue;
-    std::cerr << "waiting for the readers and jobs that use the worker's files of [" << names << "]\n";
+  std::optional<int> repaired_job_count;
+  for (std::string reported_message;; sleep_for(kPollInterval, {})) {
+    const pb::NodeStatus node = get_node_status(context, worker);
+    // Each job that has ended since the latest repair may have published files on the worker.
+    if (!node.remaining_datasets().empty() && repaired_job_count != node.remaining_jobs_size()) {
+      repaired_job_count = node.remaining_jobs_size();
+      repair_remaining_datasets(context, node);
+      continue;
+    }
+    check_draining_node(worker, node);
+    if (node.state() == pb::NodeStatus::drained && !node.is_deleting()) return refuse_unwritable_disks(node);
+    std::string message;
+    if (!node.remaining_jobs().empty()) {
+      message = fmt::format("waiting for the jobs [{}], which may have written to the worker\n",
+                            fmt::join(node.remaining_jobs(), ", "));
+    } else if (!node.remaining_datasets().empty()) {
+      message = fmt::format("waiting for the readers and jobs that use the worker's files of [{}]\n",
+                            fmt::join(node.remaining_datasets(), ", "));
+    }
+    if (std::exchange(reported_message, message) != message && !context.is_quiet()) std::cerr << message;
   }
 }
 
@@ -67,7 +102,7 @@ void add_nodes_command(Context& context, Command root) {
   const auto force = std::make_shared<bool>(false);
   add_node_operation(context, nodes, "remove", "Forget a worker that has been stopped",
                      [&context, force](const std::string& worker) { context.get_api().remove_node(worker, *force); })
-      .add_flag("--force", "Even if it was drained and still holds a part of an export", *force);
+      .add_flag("--force", "Even if it holds a part of an export or of an unavailable dataset", *force);
 }
 
 void add_calibrate_command(Context& context, Command root) {

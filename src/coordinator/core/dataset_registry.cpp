@@ -8,6 +8,20 @@
 #include "util/random_id.h"
 
 namespace pipesort::coordinator {
+namespace {
+
+// `dataset` is the registry's own pointer.
+bool has_outdated_reader(const std::shared_ptr<Dataset>& dataset) {
+  return dataset.use_count() > 1 + dataset->count_current_readers();
+}
+
+// Damage without a position, such as a missing file, does not count.
+bool has_bad_blocks(const WorkerInfo& worker, std::uint64_t file_id) {
+  const auto damage = worker.damaged_files.find(file_id);
+  return damage != worker.damaged_files.end() && !storage::is_range_damaged(damage->second, UINT64_MAX - 1, UINT64_MAX);
+}
+
+}  // namespace
 
 DatasetRegistry::DatasetRegistry(TermState& term, Membership& membership, TaskDispatcher& tasks,
                                  GarbageCollector& collector, catalog::CatalogEntries& entries)
@@ -83,8 +97,21 @@ std::vector<DatasetPin> DatasetRegistry::list_all() const {
   return datasets;
 }
 
-bool DatasetRegistry::has_surplus_files(std::uint64_t dataset_id, const std::string& worker) const {
-  return surplus_replicas_.contains(dataset_id) && surplus_replicas_.at(dataset_id).has_files(worker);
+std::set<std::string> DatasetRegistry::list_remaining_datasets(const std::string& worker) const {
+  std::set<std::string> names;
+  for (const auto& [dataset_id, dataset] : datasets_) {
+    const pb::DatasetHeader& header = dataset->get_header();
+    const bool is_listed = !dataset->get_replicas(worker).empty() &&
+                           (dataset->is_condition_pending(membership_) ||
+                            dataset->get_condition(membership_).needed_draining_workers.contains(worker));
+    const bool has_surplus =
+        surplus_replicas_.contains(dataset_id) && surplus_replicas_.at(dataset_id).has_files(worker);
+    // Only an import lacks a checksum. No inventory shows which workers have the files of its earlier placements.
+    const bool may_read_imported_file =
+        !header.has_checksum() && header.placement_version() > 0 && has_outdated_reader(dataset);
+    if (is_listed || has_surplus || may_read_imported_file) names.insert(header.name());
+  }
+  return names;
 }
 
 void DatasetRegistry::stage_manifest(const DatasetPin& dataset, bool keeps_files) {
@@ -187,7 +214,7 @@ void DatasetRegistry::stage_surplus_deletions() {
       surplus.remove_outdated_files(*dataset, membership_);
     }
     // A reader may use an earlier placement, and a repair may be about to list a surplus replica again.
-    const bool may_delete = dataset.use_count() <= 1 + dataset->count_current_readers();
+    const bool may_delete = !has_outdated_reader(dataset);
     PendingConfirmation& pending = confirmations_[dataset_id];
     if (!may_delete) pending.deletable_files.clear();
     if (pending.confirmation && pending.confirmation->has_succeeded()) {
@@ -282,8 +309,10 @@ void DatasetRegistry::reconcile_inventory(const pb::Registration& registration) 
     for (const Dataset::HeldReplica& held : dataset->get_replicas(worker)) {
       if (const std::optional<std::uint32_t> disk_index = inventory.find_disk_index(held.file_id, *held.replica)) {
         has_moved_file |= *disk_index != held.replica->disk_index();
-        // Its disk may have been unmounted. The caller marks the damaged files again.
-        if (!held.replica->has_imported()) membership_.set_replica_bad(worker, held.file_id, false);
+        // Its disk may have been unmounted. The caller marks the reported damage again. Bad blocks stay known in any
+        // case, because a full or read-only disk cannot store them.
+        if (!held.replica->has_imported() && !has_bad_blocks(membership_.get_workers().at(worker), held.file_id))
+          membership_.set_replica_bad(worker, held.file_id, false);
       } else {
         // The first call drops any damaged ranges, outside which the file would still count.
         if (membership_.get_workers().at(worker).damaged_files.contains(held.file_id)) {

@@ -34,8 +34,9 @@ class DatasetRegistry {
   std::vector<DatasetPin> list_named() const;
   // The named datasets, and then the retired ones, which a reader or a job still needs.
   std::vector<DatasetPin> list_all() const;
-  // Returns whether the worker holds files of the dataset that its manifest no longer lists.
-  bool has_surplus_files(std::uint64_t dataset_id, const std::string& worker) const;
+  // Returns the names of the datasets that list a draining worker, have surplus files on it, or have a reader that may
+  // still use it.
+  std::set<std::string> list_remaining_datasets(const std::string& worker) const;
   // Defers all large datasets but the newest few, and advances their updates. Call it on each tick.
   void update_conditions();
   // Counts the publications of this term.

@@ -136,10 +136,9 @@ void Membership::replace_incarnation(WorkerInfo& worker, std::uint64_t incarnati
   std::erase(superseded, incarnation);
   superseded.push_back(previous);
   if (superseded.size() > kMaxSupersededIncarnationCount) superseded.pop_front();
-  // An operator may have repaired the disks. A replica that is still bad is reported again by its next reader.
-  worker.bad_file_ids.clear();
+  // An operator may have repaired the disks. The inventory decides about the damaged files.
+  std::erase_if(worker.bad_file_ids, [&](std::uint64_t file_id) { return !worker.damaged_files.contains(file_id); });
   worker.import_failures.clear();
-  worker.damaged_files.clear();
   worker.usage.Clear();
   worker.load = {};
 }

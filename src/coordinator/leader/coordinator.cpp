@@ -132,7 +132,7 @@ struct Coordinator::State {
   JobQueue queue;
   RepairTrigger repair_trigger;
   ImportMonitor import_monitor{cluster};
-  DrainMonitor drain_monitor{cluster};
+  DrainMonitor drain_monitor{cluster, queue};
   SlowWorkerProber slow_worker_prober{cluster};
 };
 
@@ -366,6 +366,7 @@ void Coordinator::set_node_draining(const std::string& worker, bool is_draining)
 void Coordinator::forget_node(const std::string& worker, bool force) {
   if (!force) state_->drain_monitor.refuse_remaining_exports(worker);
   state_->refuse_referenced_worker(worker);
+  if (!force) state_->drain_monitor.refuse_unavailable_datasets(worker);
   state_->cluster.membership.forget_worker(worker);
   state_->drain_monitor.discard_listing(worker);
   state_->cluster.membership.stage_changed_records();

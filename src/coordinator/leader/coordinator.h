@@ -91,7 +91,7 @@ class Coordinator {
   // A draining worker serves its replicas, but gets no new data, and repair moves its replicas to other workers.
   void set_node_draining(const std::string& worker, bool is_draining);
   // Forgets a worker that is down. Throws RefusedError if it is up, or, without `force`, was draining and held a part
-  // of an export.
+  // of an export, or holds files of an unavailable dataset.
   void forget_node(const std::string& worker, bool force = false);
 
   // Records the first use of a named client's token. Throws AuthenticationError if it has been revoked.

@@ -12,7 +12,11 @@ constexpr double kListingIntervalSeconds = 2;
 
 void DrainMonitor::handle_tick() {
   const WorkerMap& workers = cluster_.membership.get_workers();
+  std::erase_if(earlier_job_ids_, [&](const auto& entry) {
+    return !workers.contains(entry.first) || !workers.at(entry.first).is_draining;
+  });
   for (const auto& [name, worker] : workers) {
+    if (worker.is_draining && !earlier_job_ids_.contains(name)) earlier_job_ids_[name] = list_writing_jobs();
     if (has_current_listing(name)) cluster_.exports.set_remaining_exports(name, list_remaining_exports(name));
     // A task may be changing its exports.
     if (!worker.is_draining || !worker.is_live || cluster_.tasks.has_tasks(name)) continue;
@@ -22,6 +26,18 @@ void DrainMonitor::handle_tick() {
         workers, [](const auto& entry) { return entry.second.is_live && !entry.second.is_draining; });
     if (staying != workers.end()) request_listing(staying->first);
   }
+}
+
+std::set<std::string> DrainMonitor::list_writing_jobs() const {
+  std::set<std::string> job_ids;
+  for (const auto& [job_id, job] : queue_.get_jobs()) {
+    // A put or a sort keeps its files when a failover or a preemption returns it to the queue.
+    const pb::JobStatus& status = job->get_record().status();
+    const bool has_started =
+        job->is_running() || status.phase() != "queued" || status.phases().size() > status.phases().count("queued");
+    if (has_started && !job->is_finished() && job->get_output_dataset_id() != 0) job_ids.insert(job_id);
+  }
+  return job_ids;
 }
 
 void DrainMonitor::request_listing(const std::string& worker) {
@@ -77,12 +93,11 @@ std::set<std::string> DrainMonitor::list_remaining_exports(const std::string& wo
 }
 
 void DrainMonitor::fill_node_status(const WorkerInfo& worker, pb::NodeStatus& status) const {
-  for (const DatasetPin& dataset : cluster_.datasets.list_all()) {
-    if (dataset->is_condition_pending(cluster_.membership) ||
-        dataset->get_condition(cluster_.membership).needed_draining_workers.contains(worker.name) ||
-        cluster_.datasets.has_surplus_files(dataset->get_id(), worker.name)) {
-      status.add_remaining_datasets(dataset->get_header().name());
-    }
+  for (const std::string& name : cluster_.datasets.list_remaining_datasets(worker.name))
+    status.add_remaining_datasets(name);
+  const auto earlier = earlier_job_ids_.find(worker.name);
+  for (const std::string& job_id : list_writing_jobs()) {
+    if (earlier == earlier_job_ids_.end() || earlier->second.contains(job_id)) status.add_remaining_jobs(job_id);
   }
   const std::set<std::string> exports = list_remaining_exports(worker.name);
   // A listing that is under way may show that an export is shared.
@@ -90,9 +105,11 @@ void DrainMonitor::fill_node_status(const WorkerInfo& worker, pb::NodeStatus& st
       std::ranges::any_of(listings_, [](const auto& entry) { return entry.second.task_id.has_value(); });
   if (has_current_listing(worker.name) && !is_listing)
     status.mutable_remaining_exports()->Assign(exports.begin(), exports.end());
-  if (!worker.is_live) return;
+  if (!worker.is_live && !cluster_.membership.is_awaited(worker.name)) return;
   status.set_is_deleting(cluster_.collector.has_unsettled_command(worker.name));
-  const bool is_drained = status.remaining_datasets().empty() && has_current_listing(worker.name) && exports.empty() &&
+  // The surplus files of a worker are known only while it is connected.
+  const bool is_drained = cluster_.membership.is_connected(worker.name) && status.remaining_jobs().empty() &&
+                          status.remaining_datasets().empty() && has_current_listing(worker.name) && exports.empty() &&
                           !cluster_.tasks.has_tasks(worker.name);
   status.set_state(is_drained ? pb::NodeStatus::drained : pb::NodeStatus::draining);
 }
@@ -105,6 +122,24 @@ void DrainMonitor::refuse_remaining_exports(const std::string& worker) const {
       "worker {0} holds a part of the exports [{1}]: start it and run `nodes retire {0}`, or pass --force to give up "
       "those files",
       worker, fmt::join(exports, ", "));
+}
+
+void DrainMonitor::refuse_unavailable_datasets(const std::string& worker) const {
+  const Membership& membership = cluster_.membership;
+  if (!membership.get_workers().contains(worker) || membership.get_workers().at(worker).is_live) return;
+  std::set<std::string> names;
+  for (const DatasetPin& dataset : cluster_.datasets.list_all()) {
+    if (dataset->get_replicas(worker).empty()) continue;
+    if (dataset->is_condition_pending(membership) ||
+        dataset->get_condition(membership).health == pb::DatasetStatus::unavailable) {
+      names.insert(dataset->get_header().name());
+    }
+  }
+  if (names.empty()) return;
+  throw RefusedError(
+      "worker {} holds files of the datasets [{}], which are unavailable or still being checked: start it, remove "
+      "them, or pass --force to give up those files",
+      worker, fmt::join(names, ", "));
 }
 
 }  // namespace pipesort::coordinator

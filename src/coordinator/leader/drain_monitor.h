@@ -5,23 +5,25 @@
 #include <set>
 #include <string>
 
-#include "coordinator/core/cluster_state.h"
+#include "coordinator/leader/job_queue.h"
 
 namespace pipesort::coordinator {
 
 // Finds the records that draining workers still hold. The catalog has no list of exports, so it asks the workers.
 class DrainMonitor {
  public:
-  explicit DrainMonitor(ClusterState& cluster) : cluster_(cluster) {}
+  DrainMonitor(ClusterState& cluster, const JobQueue& queue) : cluster_(cluster), queue_(queue) {}
 
   void handle_tick();
   // Call it when the worker starts or stops draining, or is removed.
   void discard_listing(const std::string& worker);
 
-  // Sets the state and the remaining datasets and exports of a draining worker.
+  // Sets the state and the remaining datasets, jobs and exports of a draining worker.
   void fill_node_status(const WorkerInfo& worker, pb::NodeStatus& status) const;
   // Throws RefusedError if the worker held a part of an export when it was last asked.
   void refuse_remaining_exports(const std::string& worker) const;
+  // Throws RefusedError if the worker is down, and a dataset that lists it is unavailable or still being checked.
+  void refuse_unavailable_datasets(const std::string& worker) const;
 
  private:
   struct Listing {
@@ -34,6 +36,8 @@ class DrainMonitor {
     std::set<std::string> skip_reasons;
   };
 
+  // Returns the unfinished jobs that have begun to write a dataset.
+  std::set<std::string> list_writing_jobs() const;
   void request_listing(const std::string& worker);
   bool has_current_listing(const std::string& worker) const;
   // Leaves out the directories that a worker which stays has listed too, because they are on shared storage. What could
@@ -41,6 +45,9 @@ class DrainMonitor {
   std::set<std::string> list_remaining_exports(const std::string& worker) const;
 
   ClusterState& cluster_;
+  const JobQueue& queue_;
+  // By draining worker: list_writing_jobs() when this leader first saw it draining. Later jobs avoid the worker.
+  std::map<std::string, std::set<std::string>> earlier_job_ids_;
   std::map<std::string, Listing> listings_;
 };
 

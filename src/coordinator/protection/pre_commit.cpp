@@ -88,7 +88,8 @@ void PreCommit::start_attempt() {
   if (find_lost_files()) return finish();
   if (has_parity()) return rebuild_files();
   copy_failure_.clear();
-  CopyPlan plan = plan_copies(result_.manifest, context_.get_workers(), DrainPolicy::kKeep, avoided_workers_);
+  CopyPlan plan =
+      plan_copies(result_.manifest, context_.get_workers(), DrainPolicy::kKeep, avoided_workers_, avoided_disks_);
   if (!plan.space_shortage.empty()) throw InsufficientSpaceError("{}", plan.space_shortage);
   if (plan.specs.empty()) return confirm_replicas();
   context_.reserve_space(plan.space);
@@ -101,7 +102,7 @@ void PreCommit::rebuild_files() {
   if (failed_rebuild_count_ == kMaxFailedRebuildCount) return give_up_rebuilding(failure);
   CopyPlan plan =
       plan_rebuilds(storage::ParityIndex(borrow_manifest(result_.manifest)), context_.get_workers(), avoided_workers_,
-                    DrainPolicy::kKeep, std::bind_front(&JobContext::generate_id, &context_));
+                    DrainPolicy::kKeep, std::bind_front(&JobContext::generate_id, &context_), avoided_disks_);
   if (!plan.space_shortage.empty()) return give_up_rebuilding(plan.space_shortage);
   if (plan.specs.empty()) return give_up_rebuilding("no worker accepts data");
   try {
@@ -134,6 +135,7 @@ void PreCommit::handle_copies(const TaskOutcomes& outcomes) {
   is_copying_ = false;
   const CopyResult copies = apply_copies(result_.manifest, outcomes);
   avoided_workers_ = copies.failed_workers;
+  avoided_disks_.insert(copies.failed_disks.begin(), copies.failed_disks.end());
   copy_failure_ = copies.failure;
   if (has_parity()) {
     context_.add_event("output_rebuilt", fmt::format("file_count={} from parity", copies.new_replicas.size()));

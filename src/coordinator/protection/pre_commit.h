@@ -73,6 +73,7 @@ class PreCommit {
   PreCommitResult result_;
   Callback on_done_;
   std::set<std::string> avoided_workers_;
+  DiskIdSet avoided_disks_;
   // Of the holders, when the current confirmation started.
   std::map<std::string, std::uint64_t> incarnations_;
   // Why the latest copies are incomplete, or empty.

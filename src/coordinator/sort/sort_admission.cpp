@@ -371,8 +371,9 @@ std::optional<UnmetPrecondition> find_unmet_precondition(const SortParameters& p
     const SortInput& input = parameters.inputs[entry.input_index];
     dataset_names.insert(input.manifest->header().name());
     ++missing_count;
-    // Parity may suffice again when the holder of another column returns.
+    // Parity may suffice again when the holder of another column returns, and a repair combines damaged replicas.
     precondition.is_transient &= !input.parity_index->get_group_indexes(file.id()).empty() ||
+                                 protections[entry.input_index].get_file_tolerance(file) >= 0 ||
                                  std::ranges::any_of(file.replicas(), [&](const pb::Replica& replica) {
                                    return may_replica_return(workers, file.id(), replica);
                                  });

@@ -1,0 +1,164 @@
+"""`drained`, and exit code 0 of `nodes retire` and `nodes remove`, mean that the worker's disks can be erased."""
+
+import subprocess
+
+import pytest
+from harness.api import Api
+from harness.disk_images import use_disk_images
+from harness.program import EXIT_FAILED, EXIT_REFUSED
+from harness.records import assert_same_records, make_records
+from harness.stored_files import get_condition, list_data_files, list_locations, wait_for_phase
+from harness.waiting import wait_until
+
+RECORDS = make_records(60_000)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(nodes=3, disks=2, failure_timeout="3s")
+
+
+def spawn_waiting_retirement(cluster, worker, reason):
+    retirement = cluster.spawn("nodes", "retire", worker)
+    assert any(reason.encode() in line for line in retirement.process.stderr)
+    return retirement
+
+
+def acquire_lease(cluster):
+    """Returns a function that releases the lease."""
+    lease_id = Api(cluster).call("POST", "/v1/datasets/data/leases")["lease_id"]
+    return lambda: Api(cluster).call("DELETE", f"/v1/leases/{lease_id}")
+
+
+@pytest.mark.core
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_retirement_waits_for_an_unfinished_put(start_cluster, has_failover):
+    cluster = start_cluster(nodes=1, disks=1)
+    put = cluster.spawn("put", "data", "-", "--replicas", 1, "--job-id", "upload", "--record-format", "binary")
+    put.process.stdin.write(RECORDS * 5)
+    wait_until(lambda: cluster.list_scratch_files(0) or list_data_files(cluster, 0), "the upload has begun")
+    cluster.start(nodes=2)
+    retirement = spawn_waiting_retirement(cluster, "worker-0", "the jobs [upload]")
+    if has_failover:
+        cluster.restart("coordinator", 0)
+    node = cluster.list_nodes()["worker-0"]
+    assert (node["state"], node["remaining_jobs"]) == ("draining", ["upload"])
+    put.wait()
+    retirement.wait()
+    assert list_data_files(cluster, 0) == []
+    cluster.kill("worker", 0)
+    assert_same_records(cluster.get_bytes("data"), RECORDS * 5)
+
+
+def test_retirement_does_not_wait_for_a_later_put(cluster):
+    cluster.run("nodes", "drain", "worker-0")
+    put = cluster.spawn("put", "data", "-", "--record-format", "binary")
+    put.process.stdin.write(RECORDS * 5)
+    wait_until(lambda: cluster.run_json("jobs")["jobs"], "the put has started")
+    cluster.run("nodes", "retire", "worker-0")
+    put.wait()
+    assert list_data_files(cluster, 0) == []
+
+
+def test_worker_with_an_only_copy_on_a_failed_disk_is_neither_drained_nor_removed(cluster):
+    cluster.put_bytes("data", RECORDS, "--replicas", 1)
+    disk = cluster.list_disks(0)[1]
+    disk.rename(disk.with_name("unmounted"))
+    wait_until(lambda: cluster.list_nodes()["worker-0"]["disks"][1]["failure"], "the disk has failed")
+    cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_FAILED)
+    wait_until(lambda: not list_data_files(cluster, 0), "the other disk is empty")
+    assert cluster.list_nodes()["worker-0"]["remaining_datasets"] == ["data"]
+    cluster.run("nodes", "undrain", "worker-0")
+    cluster.kill_workers_and_wait(0)
+    assert "[data]" in cluster.run("nodes", "remove", "worker-0", expected_exit_code=EXIT_REFUSED).stderr
+    cluster.run("nodes", "remove", "worker-0", "--force")
+
+
+def test_key_index_leaves_the_worker_although_its_first_copy_is_lost(cluster):
+    cluster.put_bytes("input", RECORDS * 5)
+    cluster.run("sort", "input", "data")
+    cluster.run("rm", "input")
+    cluster.throttle_workers("2MB/s")
+    retirement = cluster.spawn("nodes", "retire", "worker-2", "--quiet")
+    (job,) = wait_until(lambda: cluster.run_json("jobs")["jobs"][2:], "the repair is submitted")
+    wait_for_phase(cluster, job["job_id"], "index")
+    cluster.kill("worker", 0)
+    cluster.kill("worker", 1)
+    cluster.throttle_workers("1GB/s")
+    cluster.start()
+    if retirement.wait(expected_exit_code=None).exit_code != 0:
+        cluster.run("nodes", "retire", "worker-2")
+    assert list_data_files(cluster, 2) == []
+
+
+def test_retirement_waits_for_a_reader_of_imported_files(cluster):
+    cluster.write_import_file(0, 0, "part", RECORDS)
+    cluster.run("import", "data", "--glob", "part")
+    release_lease = acquire_lease(cluster)
+    retirement = spawn_waiting_retirement(cluster, "worker-0", "files of [data]")
+    assert cluster.list_nodes()["worker-0"]["state"] == "draining"
+    release_lease()
+    retirement.wait()
+
+
+def test_crashed_worker_is_not_drained(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="5s")
+    cluster.put_bytes("data", RECORDS, "--replicas", 1)
+    release_lease = acquire_lease(cluster)
+    retirement = spawn_waiting_retirement(cluster, "worker-1", "files of [data]")
+    wait_until(lambda: not cluster.list_nodes()["worker-1"]["is_deleting"], "the worker has applied all commands")
+    cluster.kill("worker", 1)
+    release_lease()
+    retirement.wait(expected_exit_code=EXIT_REFUSED)
+
+
+def test_replaced_copy_is_listed_again_if_its_replacement_is_lost(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS, "--replicas", 1)
+    cluster.stop()
+    cluster.start(nodes=2)
+    acquire_lease(cluster)
+    cluster.run("nodes", "drain", "worker-0")
+    cluster.run("repair")
+    cluster.kill_workers_and_wait(1)
+    wait_until(lambda: get_condition(cluster) == ("healthy", 0), "the dataset is available", 20)
+    assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+def test_retirement_reports_the_copies_on_a_read_only_disk(cluster):
+    with use_disk_images(cluster, [cluster.list_disks(0)[1]]) as (image,):
+        cluster.put_bytes("data", RECORDS)
+        image.assert_mounted()
+        remount = ["mount", "-o", "remount,ro", image.mount_point]
+        wait_until(lambda: subprocess.run(remount).returncode == 0, "no file is open for writing")
+        error = cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_REFUSED).stderr
+        assert f"cannot delete its copies in {image.mount_point}" in error
+
+
+def test_retirement_deletes_the_managed_copy_of_a_mirrored_import(cluster):
+    for node_index in (0, 1):
+        cluster.write_import_file(node_index, 0, "part", RECORDS)
+    cluster.run("import", "data", "--glob", "part", "--mirrored", "--replicas", 2)
+    cluster.kill_workers_and_wait(1)
+    cluster.run("repair")
+    cluster.start()
+    assert list_data_files(cluster, 2)
+    cluster.run("nodes", "retire", "worker-2", timeout_seconds=60)
+    assert list_data_files(cluster, 2) == []
+    assert get_condition(cluster) == ("healthy", 1)
+
+
+def test_shared_import_gets_other_readers(start_cluster):
+    cluster = start_cluster(nodes=4, disks=1, failure_timeout="3s")
+    root = cluster.directory / "shared"
+    root.mkdir()
+    for node_index in range(4):
+        cluster.configure("worker", node_index, import_roots=[str(root)])
+        (root / f"part-{node_index}.dat").write_bytes(RECORDS)
+    cluster.stop()
+    cluster.start()
+    cluster.run("import", "data", "--glob", "part-*", "--shared")
+    cluster.run("nodes", "retire", "worker-0")
+    assert {len(locations) for locations in list_locations(cluster)} == {3}
+    cluster.kill_workers_and_wait(0, 1, 2)
+    assert_same_records(cluster.get_bytes("data"), RECORDS * 4)
