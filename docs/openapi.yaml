@@ -274,7 +274,7 @@ paths:
       parameters:
         - name: force
           in: query
-          description: Even if it was draining and held a part of an export.
+          description: Even if it was draining and held a part of an export, or holds files of an unavailable dataset.
           schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/Empty"}

@@ -3,11 +3,10 @@
 import subprocess
 
 import pytest
-from harness.api import Api
 from harness.disk_images import use_disk_images
 from harness.program import EXIT_FAILED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
-from harness.stored_files import get_condition, list_data_files, list_locations, wait_for_phase
+from harness.stored_files import acquire_lease, get_condition, list_data_files, list_locations, wait_for_phase
 from harness.waiting import wait_until
 
 RECORDS = make_records(60_000)
@@ -22,12 +21,6 @@ def spawn_waiting_retirement(cluster, worker, reason):
     retirement = cluster.spawn("nodes", "retire", worker)
     assert any(reason.encode() in line for line in retirement.process.stderr)
     return retirement
-
-
-def acquire_lease(cluster):
-    """Returns a function that releases the lease."""
-    lease_id = Api(cluster).call("POST", "/v1/datasets/data/leases")["lease_id"]
-    return lambda: Api(cluster).call("DELETE", f"/v1/leases/{lease_id}")
 
 
 @pytest.mark.core

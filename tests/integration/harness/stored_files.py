@@ -2,7 +2,8 @@
 
 from pathlib import Path
 
-from harness.api import configure_coordinator
+from harness.api import Api, configure_coordinator
+from harness.waiting import wait_until
 
 
 def get_condition(cluster, name="data"):
@@ -27,6 +28,20 @@ def list_missing_paths(cluster, name="data"):
 
 def get_node_index(location):
     return int(location["worker"].removeprefix("worker-"))
+
+
+def acquire_lease(cluster):
+    """Returns a function that releases the lease."""
+    lease_id = Api(cluster).call("POST", "/v1/datasets/data/leases")["lease_id"]
+    return lambda: Api(cluster).call("DELETE", f"/v1/leases/{lease_id}")
+
+
+def fill_disk(cluster, node_index, disk_index):
+    cluster.set_disk_fault(node_index, disk_index, "no_space")
+    wait_until(
+        lambda: int(cluster.list_nodes()[f"worker-{node_index}"]["disks"][disk_index]["available_bytes"]) == 0,
+        "the disk is full",
+    )
 
 
 def set_repair_delay(cluster, repair_delay):
