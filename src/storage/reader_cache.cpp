@@ -19,7 +19,9 @@ ReplicaReader ReaderCache::get_reader(pb::ReadFileRequest request) {
   const MutexLock lock(mutex_);
   if (const auto entry = std::ranges::find(entries_, key, &Entry::key); entry != entries_.end()) {
     entries_.splice(entries_.begin(), entries_, entry);
-    return entry->reader;
+    if (!entry->reader.is_outdated()) return entry->reader;
+    total_size_ -= entry->size;
+    entries_.erase(entry);
   }
   while (entries_.size() >= kMaxEntryCount || total_size_ > max_bytes_) {
     total_size_ -= entries_.back().size;

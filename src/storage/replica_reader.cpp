@@ -39,11 +39,18 @@ struct ReplicaReader::Source : std::enable_shared_from_this<Source> {
   Source(FileStore& store, const DataFileInfo& info, pb::Replica replica)
       : store(store), info(info), replica(std::move(replica)) {
     this->replica.set_disk_index(store.locate_replica(info, this->replica));
+    commit_time = find_commit_time();
     if (this->replica.has_imported()) root_calls = store.get_import_calls().get_queue(this->replica.imported().path());
   }
 
   std::uint64_t get_size() const { return info.record_count * info.record_size; }
   ManagedDirectory& get_directory() const { return store.get_directory(replica.disk_index()); }
+
+  std::optional<Clock::time_point> find_commit_time() const {
+    if (replica.has_imported() || replica.disk_index() >= store.get_disks().get_disk_count()) return std::nullopt;
+    return get_directory().find_commit_time(info.dataset_id, info.file_id);
+  }
+  bool is_outdated() const { return find_commit_time() != commit_time; }
 
   struct Submission {
     // Weak, so that a read whose caller has given up does not keep its buffer while the open hangs.
@@ -87,6 +94,7 @@ struct ReplicaReader::Source : std::enable_shared_from_this<Source> {
   FileStore& store;
   const DataFileInfo info;
   pb::Replica replica;
+  std::optional<Clock::time_point> commit_time;
   // Null unless the file is imported.
   std::shared_ptr<io::CallQueue> root_calls;
   Mutex mutex;
@@ -113,7 +121,7 @@ struct PendingRead::State {
       const DataFileInfo& info = source->info;
       if (source->replica.has_imported()) {
         source->get_directory().get_damage_log().add_range(info.dataset_id, info.file_id);
-      } else {
+      } else if (!source->is_outdated()) {
         source->get_directory().record_damage(info.dataset_id, info.file_id, start, end);
       }
       rethrow_as_replica_error(source->info, source->replica);
@@ -271,6 +279,8 @@ void PendingRead::visit_records(const std::function<void(Bytes records)>& visit)
 
 ReplicaReader::ReplicaReader(FileStore& store, const DataFileInfo& file, pb::Replica replica)
     : source_(std::make_shared<Source>(store, file, std::move(replica))) {}
+
+bool ReplicaReader::is_outdated() const { return source_->is_outdated(); }
 
 PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record_count, Buffer buffer, ReadMode mode,
                                 Callback on_complete) const {

@@ -79,6 +79,10 @@ class ReplicaReader {
   PendingRead read(std::uint64_t first_record, std::uint64_t record_count, Buffer buffer,
                    ReadMode mode = ReadMode::kVerified, Callback on_complete = {}) const;
 
+  // Returns whether the managed file has been replaced or deleted since the construction. The reader may then have the
+  // checksums of the earlier copy, and records no damage.
+  bool is_outdated() const;
+
   struct Source;
 
  private:

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <optional>
+#include <system_error>
 #include <thread>
 
 #include "plan/memory_reserve.h"
@@ -30,6 +31,14 @@ pb::TaskFailure::Cause get_cause(const Error& error) {
   return is_transient ? pb::TaskFailure::transient : pb::TaskFailure::permanent;
 }
 
+// The process cannot get another thread or more memory, which says nothing about the other workers.
+bool is_resource_exhaustion(const std::exception& error) {
+  const auto* system_error = dynamic_cast<const std::system_error*>(&error);
+  return dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
+         dynamic_cast<const MappingError*>(&error) != nullptr ||
+         (system_error != nullptr && system_error->code() == std::errc::resource_unavailable_try_again);
+}
+
 pb::TaskFailure describe_failure(const std::exception_ptr& exception, bool is_in_reserve) {
   pb::TaskFailure failure;
   ErrorCode code = ErrorCode::kFailed;
@@ -41,6 +50,7 @@ pb::TaskFailure describe_failure(const std::exception_ptr& exception, bool is_in
       failure.set_cause(get_cause(*coded_error));
       code = coded_error->get_code();
     }
+    if (is_resource_exhaustion(error)) failure.set_cause(pb::TaskFailure::transient);
     if (is_in_reserve && dynamic_cast<const InsufficientMemoryError*>(&error) != nullptr) {
       failure.set_cause(pb::TaskFailure::needs_main_pool);
     }

@@ -3,8 +3,9 @@
 #include <algorithm>
 
 #include "io/config_file.h"
+#include "io/disk/call_queue.h"
 #include "io/disk/disk_limits.h"
-#include "io/file_system.h"
+#include "io/paths.h"
 #include "net/transport/address_config.h"
 #include "plan/pipeline_settings.h"
 #include "storage/files/file_store.h"
@@ -35,11 +36,16 @@ std::string get_label(const ConfigTable& table, std::string_view key, const std:
   return label;
 }
 
+// A path on a file system that has failed or hangs cannot be resolved, and must not prevent the start.
 std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, std::string_view key) {
+  constexpr Seconds kResolutionTimeout{10};
   std::vector<std::filesystem::path> paths = table.get_paths(key);
   for (std::filesystem::path& path : paths) {
-    // The directory of a failed disk cannot be resolved, and must not prevent the start.
-    path = io::get_file_system().weakly_canonical(path).value_or(path);
+    const auto resolved = std::make_shared<std::filesystem::path>(path);
+    const io::DiskFuture resolution;
+    std::make_shared<io::CallQueue>(1)->submit(
+        {}, [resolved] { *resolved = io::resolve_existing_prefix(*resolved); }, resolution.make_callback());
+    if (resolution.wait_for(kResolutionTimeout, /*stop=*/{})) path = *resolved;
   }
   return paths;
 }

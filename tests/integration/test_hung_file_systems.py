@@ -232,3 +232,12 @@ def test_export_leaves_out_a_root_that_freezes_while_it_writes(start_cluster):
         assert_same_records(read_export(list_export_directories(cluster)), cluster.get_bytes("input"))
         cluster.run("sort", "input", "output")
         assert get_disk_failures(cluster) == ["", ""]
+
+
+def test_worker_starts_while_a_root_hangs(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, disks=1)
+    with use_fuse_roots(cluster, tmp_path, SHORT_IO_TIMEOUT) as daemon:
+        cluster.kill("worker", 0)
+        pause_daemon(daemon)
+        cluster.start()
+        assert_sort_succeeds(cluster)

@@ -54,7 +54,7 @@ def test_paused_gets_do_not_take_the_memory_in_turns(start_cluster):
     cluster = start_cluster(nodes=1, disks=2, memory="64MiB", failure_timeout="6s")
     cluster.run("generate", "large", "--records", 1_500_000)
     cluster.put_bytes("small", RECORDS[:10_000_000])
-    cluster.throttle_link(0, "2MB/s")
+    cluster.throttle_workers("100kB/s")
     clients = []
     try:
         for index in range(paused_count):
@@ -62,7 +62,7 @@ def test_paused_gets_do_not_take_the_memory_in_turns(start_cluster):
             wait_for_connection(cluster, clients[-1], 0)
         for client in clients:
             client.process.send_signal(signal.SIGSTOP)
-        cluster.throttle_link(0, "5GB/s")
+        cluster.throttle_workers("5GB/s")
         assert_same_records(cluster.get_bytes("small"), RECORDS[:10_000_000])
         # Each disconnection follows a failure_timeout in which that client has held the memory.
         log = Path(cluster.get_process("worker", 0)["log"]).read_text()

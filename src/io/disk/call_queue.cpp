@@ -21,7 +21,10 @@ std::exception_ptr make_shutdown_error() {
 
 void CallQueue::submit(CallOptions options, std::function<void()> function, DiskCallback callback) {
   MutexLock lock(mutex_);
-  const std::exception_ptr error = is_shut_down_ ? make_shutdown_error() : failure_;
+  std::exception_ptr error = is_shut_down_ ? make_shutdown_error() : failure_;
+  if (!error && !provide_thread()) {
+    error = std::make_exception_ptr(ResourceLimitError("cannot start a thread to access {}", options.path.string()));
+  }
   if (!error) return enqueue(std::move(options), std::move(function), std::move(callback));
   lock.unlock();
   callback({.error = error});
@@ -31,17 +34,25 @@ std::shared_ptr<void> CallQueue::defer_destruction(std::shared_ptr<void> object,
   return {nullptr,
           [self = shared_from_this(), object = std::move(object), name = path.string()](void* /*address*/) mutable {
             const MutexLock lock(self->mutex_);
-            // The queue's thread destroys the function.
+            // The queue's thread destroys the function. If none can be started, that of a later call does.
+            self->provide_thread();
             self->enqueue(
                 {.path = name, .frees_blocks = true}, [object = std::move(object)] {}, /*callback=*/nullptr);
           }};
 }
 
-void CallQueue::enqueue(CallOptions options, std::function<void()> function, DiskCallback callback) {
-  if (thread_count_ < std::min(max_thread_count_, running_.size() + queued_.size() + 1)) {
+bool CallQueue::provide_thread() {
+  if (thread_count_ >= std::min(max_thread_count_, running_.size() + queued_.size() + 1)) return true;
+  try {
     std::thread([self = shared_from_this()] { self->run_thread(); }).detach();
     ++thread_count_;
+  } catch (const std::system_error&) {
+    // The process has reached a limit.
   }
+  return thread_count_ > 0;
+}
+
+void CallQueue::enqueue(CallOptions options, std::function<void()> function, DiskCallback callback) {
   Call& call = queued_.emplace_back();
   call.options = std::move(options);
   call.function = std::move(function);

@@ -92,6 +92,8 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
   };
 
   std::shared_ptr<void> defer_destruction(std::shared_ptr<void> object, const std::filesystem::path& path);
+  // Starts a thread if one more call needs it. Returns whether the queue has any.
+  bool provide_thread() REQUIRES(mutex_);
   void enqueue(CallOptions options, std::function<void()> function, DiskCallback callback) REQUIRES(mutex_);
   void run_thread();
   void run_next_call(MutexLock& lock) REQUIRES(mutex_);

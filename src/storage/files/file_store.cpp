@@ -12,11 +12,6 @@ namespace fs = std::filesystem;
 
 namespace {
 
-std::vector<fs::path> resolve_roots(std::vector<fs::path> roots) {
-  for (fs::path& root : roots) root = io::resolve_existing_prefix(root);
-  return roots;
-}
-
 fs::path resolve_import_path(const fs::path& path, const std::vector<fs::path>& roots) {
   fs::path resolved_path = io::resolve_path(path);
   const auto contains_path = [&](const fs::path& root) { return is_within_directory(resolved_path, root); };
@@ -48,7 +43,7 @@ bool is_within_directory(const fs::path& path, const fs::path& directory) {
 }
 
 FileStore::FileStore(std::string worker_name, io::DiskSet& disks, const std::vector<fs::path>& import_roots)
-    : worker_name_(std::move(worker_name)), disks_(disks), import_calls_(disks, resolve_roots(import_roots)) {
+    : worker_name_(std::move(worker_name)), disks_(disks), import_calls_(disks, import_roots) {
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
     directories_.push_back(std::make_unique<ManagedDirectory>(disks_.get_disk(index)));
   }

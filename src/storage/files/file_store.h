@@ -26,6 +26,7 @@ bool is_within_directory(const std::filesystem::path& path, const std::filesyste
 class FileStore {
  public:
   // Scans the disks, and deletes the temporary files of an earlier process. `disks` must outlive the store.
+  // `import_roots` must be absolute, with symbolic links resolved.
   FileStore(std::string worker_name, io::DiskSet& disks, const std::vector<std::filesystem::path>& import_roots);
 
   const std::string& get_worker_name() const { return worker_name_; }

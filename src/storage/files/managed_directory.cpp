@@ -216,6 +216,13 @@ bool ManagedDirectory::contains_file(std::uint64_t dataset_id, std::uint64_t fil
   return has_file(dataset_id, file_id);
 }
 
+std::optional<Clock::time_point> ManagedDirectory::find_commit_time(std::uint64_t dataset_id,
+                                                                    std::uint64_t file_id) const {
+  const MutexLock lock(mutex_);
+  if (!has_file(dataset_id, file_id)) return std::nullopt;
+  return datasets_.at(dataset_id).commit_times.at(file_id);
+}
+
 void ManagedDirectory::record_damage(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t start,
                                      std::uint64_t end) {
   {

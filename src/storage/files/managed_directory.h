@@ -47,6 +47,9 @@ class ManagedDirectory {
   // Returns whether the disk has the complete file, damaged or not.
   bool contains_file(std::uint64_t dataset_id, std::uint64_t file_id) const;
 
+  // Identifies the current copy of a file, which a repair can replace. Returns nothing unless the disk has the file.
+  std::optional<Clock::time_point> find_commit_time(std::uint64_t dataset_id, std::uint64_t file_id) const;
+
   // Opens a complete file without blocking, and fills `result` if `callback` gets no error. That is a CorruptionError
   // if the file has vanished, cannot be opened on a working disk, or does not have `expected_size` bytes.
   void start_opening(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t expected_size, bool needs_checksums,

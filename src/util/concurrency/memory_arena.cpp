@@ -15,7 +15,7 @@ namespace {
 
 MutableBytes map_memory(std::size_t size) {
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (address == MAP_FAILED) throw RefusedError("cannot map memory of size={}: {}", size, describe_errno());
+  if (address == MAP_FAILED) throw MappingError("cannot map memory of size={}: {}", size, describe_errno());
   madvise(address, size, MADV_HUGEPAGE);
   // Records are payment data, and do not belong in core dumps.
   madvise(address, size, MADV_DONTDUMP);

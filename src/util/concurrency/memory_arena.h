@@ -16,6 +16,12 @@ class InsufficientMemoryError : public RefusedError {
   using RefusedError::RefusedError;
 };
 
+// The kernel has refused a mapping, for example because of a limit of the process.
+class MappingError : public RefusedError {
+ public:
+  using RefusedError::RefusedError;
+};
+
 // Returns the pages that lie entirely within `memory`. madvise() rounds a length up to the kernel's page size, which
 // may exceed the alignment of buffers.
 MutableBytes get_whole_pages(MutableBytes memory, std::size_t page_size);
