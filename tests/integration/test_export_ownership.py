@@ -111,15 +111,26 @@ def test_retry_is_refused_if_a_worker_that_is_down_has_imported_files(cluster):
     assert "imported file of dataset archive" in cluster.run(*RETRY, expected_exit_code=EXIT_REFUSED).stderr
 
 
-def test_retry_waits_for_a_running_import_of_its_files(cluster):
+def test_link_does_not_hide_the_imported_files_of_a_worker_that_is_down(cluster):
     make_exports_importable(cluster)
+    cluster.run("export", "data", "night")
+    cluster.run("import", "archive", "--glob", "night", "--worker", "worker-2")
+    for root in list_export_directories(cluster, ""):
+        (root / "latest").symlink_to("night")
+    cluster.kill_workers_and_wait(2)
+    assert "imported file" in cluster.run("unexport", "latest", expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_retry_waits_for_a_running_import_of_its_files(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="120s")
+    make_exports_importable(cluster)
+    cluster.put_bytes("data", OLD_RECORDS)
     cluster.run(*RETRY)
-    cluster.put_bytes("data", NEW_RECORDS[:1000], "--replace")
-    cluster.throttle_workers("10kB/s")
-    cluster.run("import", "archive", "--glob", "night", "--replicas", 2, "--job-id", "import", "--detach")
-    cluster.wait_for_status("import", lambda status: status["phase"] == "replicate", "it copies")
-    cluster.run(*RETRY, "--detach")
-    cluster.throttle_workers("1GB/s")
+    cluster.put_bytes("data", NEW_RECORDS, "--replace")
+    cluster.pause("worker", 1)
+    cluster.run("import", "archive", "--glob", "night", "--job-id", "import", "--detach")
+    assert cluster.run_json(*RETRY, "--detach")["state"] == "queued"
+    cluster.resume("worker", 1)
     cluster.run("wait", "import")
     assert "imported file" in cluster.run("wait", "job.2", expected_exit_code=EXIT_REFUSED).stderr
     assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)

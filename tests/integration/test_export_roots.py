@@ -106,6 +106,11 @@ def test_staged_files_do_not_return_after_a_power_loss(cluster):
 
 def test_root_that_misses_the_step_retire_gets_no_marker_over_its_old_files(start_cluster):
     cluster = start_exported_cluster(start_cluster, failure_timeout="120s")
+    # The new files overwrite only one of these.
+    for index in range(3):
+        cluster.write_import_file(0, 0, f"part-{index}", OLD_RECORDS[:1000])
+    cluster.run("import", "parts", "--glob", "part-*")
+    cluster.run("export", "parts", "night", "--replace")
     submit_blocked_export(cluster, "job", *REPLACEMENT)
     cluster.pause("worker", 1)
     unmounted_root = get_root(cluster).rename(cluster.directory / "unmounted")

@@ -66,7 +66,7 @@ def test_mount_point_of_an_unmounted_disk_is_no_empty_root(start_cluster):
     mount_points[1].mkdir()
     cluster.start()
     command = ["import", "raw", "--glob", "night"]
-    assert "not mounted" in cluster.run(*command, expected_exit_code=EXIT_INVALID_INPUT).stderr
+    assert "not mounted" in cluster.run(*command, expected_exit_code=EXIT_FAILED).stderr
     cluster.run(*command, "--expect-files", 1)
     assert cluster.run_json("export", "raw", "copy")["counters"]["export_root_skipped"] == 1
     assert list(mount_points[1].iterdir()) == []

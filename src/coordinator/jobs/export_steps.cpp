@@ -12,19 +12,23 @@ namespace {
 constexpr std::uint32_t kMarkerFormatVersion = 1;
 
 // The worker's roots are unknown here, so a relative directory may begin at any component of `path`.
-bool may_be_export_file(const std::filesystem::path& path, const pb::ExportTask& task) {
+bool may_be_export_file(const std::filesystem::path& path, const pb::ExportTask& task,
+                        const std::set<std::string>& directories) {
   if (!storage::is_export_file_name(path.filename().native())) return false;
-  const std::string directory = (std::filesystem::path("/") / task.directory() / "").lexically_normal();
   const std::string parent = path.parent_path() / "";
-  return task.has_max_unix_ms() ? parent.find(directory) != std::string::npos : parent.ends_with(directory);
+  return std::ranges::any_of(directories, [&](const std::string& name) {
+    const std::string directory = (std::filesystem::path("/") / name / "").lexically_normal();
+    return task.has_max_unix_ms() ? parent.find(directory) != std::string::npos : parent.ends_with(directory);
+  });
 }
 
 const pb::Replica* find_uninspected_replica(const pb::Manifest& manifest, const pb::ExportTask& task,
+                                            const std::set<std::string>& directories,
                                             const std::set<std::string>& inspected_workers) {
   for (const pb::DataFile* file : storage::list_files(manifest)) {
     for (const pb::Replica& replica : file->replicas()) {
       if (inspected_workers.contains(replica.worker()) || !replica.has_imported()) continue;
-      if (may_be_export_file(replica.imported().path(), task)) return &replica;
+      if (may_be_export_file(replica.imported().path(), task, directories)) return &replica;
     }
   }
   return nullptr;
@@ -55,7 +59,10 @@ void begin_export_attempt(ExportLedger& ledger, const TaskOutcomes& outcomes, pb
 
 void refuse_imported_export_files(JobContext& context, const pb::ExportTask& task, const TaskOutcomes& outcomes) {
   std::vector<pb::ImportedFile> files;
+  std::set<std::string> directories = {task.directory()};
   for (const auto& [worker, outcome] : outcomes) {
+    const auto& resolved_directories = outcome.report.dataset_result().resolved_export_directories();
+    directories.insert(resolved_directories.begin(), resolved_directories.end());
     const auto& export_files = outcome.report.dataset_result().export_files();
     files.insert(files.end(), export_files.begin(), export_files.end());
   }
@@ -66,7 +73,8 @@ void refuse_imported_export_files(JobContext& context, const pb::ExportTask& tas
   const ImportedFileSet removed_files(files);
   for (const ManifestPointer& dataset : context.list_all_datasets()) {
     const pb::Replica* replica = removed_files.find_replica(*dataset);
-    if (replica == nullptr && defers_removal) replica = find_uninspected_replica(*dataset, task, inspected_workers);
+    if (replica == nullptr && defers_removal)
+      replica = find_uninspected_replica(*dataset, task, directories, inspected_workers);
     if (replica == nullptr) continue;
     throw RefusedError("the job would remove worker {} path {}, which is an imported file of dataset {}",
                        replica->worker(), replica->imported().path(), dataset->header().name());

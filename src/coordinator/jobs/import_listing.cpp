@@ -60,8 +60,8 @@ void require_complete_roots(const pb::ImportRequest& request, const TaskOutcomes
   for (const auto& [worker, outcome] : outcomes) {
     const auto& failures = outcome.report.dataset_result().import_root_failures();
     if (failures.empty()) continue;
-    throw InvalidInputError("{}; mount it, or pass --expect-files or --expect-records",
-                            attribute_error(worker, failures[0]));
+    throw Error(ErrorCode::kFailed, "{}; mount it, or pass --expect-files or --expect-records",
+                attribute_error(worker, failures[0]));
   }
 }
 

@@ -66,6 +66,7 @@ class ExportStep {
       calls_.run(path, [path, all_roots = calls_.share_roots(), spec = run_.share_spec()] {
         require_path_prefix(path / "", *all_roots, spec->export_().path_prefixes());
       });
+      if (task_.step() == pb::ExportTask::inspect) record_resolved_directory(path);
       if (is_unexport) {
         add_exports(path);
       } else {
@@ -115,6 +116,15 @@ class ExportStep {
     return directory.is_relative() || storage::is_within_directory(directory, root) ||
            storage::is_within_directory(root, directory) ||
            storage::is_within_directory(resolve_existing_prefix(directory), root);
+  }
+
+  void record_resolved_directory(const fs::path& path) {
+    pb::DatasetTaskResult result;
+    for (const fs::path& root : run_.get_context().export_roots) {
+      if (storage::is_within_directory(path, root))
+        result.add_resolved_export_directories(path.lexically_relative(root));
+    }
+    run_.add_result(result);
   }
 
   void add_exports(const fs::path& directory) {
