@@ -178,3 +178,17 @@ def test_reruns_during_the_deletion_of_the_files_keep_the_copy(cluster):
         assert rerun.wait(expected_exit_code=None).exit_code in (0, EXIT_REFUSED), rerun.stderr
     assert cluster.run_json(*command)["job_id"] == command[-1]
     assert_same_records(cluster.get_bytes("raw"), expected_records)
+
+
+@pytest.mark.xfail(strict=False, reason="the listing of many files waits for the memory that the sort holds")
+def test_import_of_many_files_is_confirmed_while_a_sort_runs(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, memory="96MiB", threads=1, disk_bandwidth="2GB/s", seek_time="0ms")
+    records = make_records(150)
+    for index in range(20_000):
+        cluster.write_import_file(0, 0, f"night/part-{index}", records)
+    command = import_night(cluster)
+    cluster.throttle_workers("1MB/s")
+    cluster.run("sort", "raw", "sorted", "--job-id", "sort", "--detach")
+    cluster.wait_for_status("sort", lambda status: status["phase"] == "exchange", "the exchange has begun")
+    cluster.client_config.write_text('retry_timeout = "10s"\n' + cluster.client_config.read_text())
+    cluster.run(*command)

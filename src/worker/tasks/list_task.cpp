@@ -113,7 +113,11 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
                                    task.record_format()};
   const storage::RootCalls& calls = run.get_context().storage.store->get_import_calls();
   Mutex mutex;
-  const auto reserve_memory = [&](std::size_t size) { run.get_context().heap->add_bytes(size, stop); };
+  const auto reserve_memory = [&](std::size_t size) {
+    run.get_context().heap->add_bytes(size, stop);
+    // Each directory entry and each file counts as progress, which tells a slow root from a hung one.
+    run.add_processed_bytes(size);
+  };
   pb::DatasetTaskResult result;
   std::size_t file_count = 0;
   std::size_t listing_size = 0;
@@ -145,7 +149,6 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
                               file_count, task.globs(glob_index), kMaxListingBytes);
     }
     reserve_memory(kListingCopyCount * bytes.size());
-    run.add_processed_bytes(bytes.size());
     return bytes;
   };
   for (int index = 0; index < task.globs_size(); ++index) {

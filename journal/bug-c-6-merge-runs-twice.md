@@ -1,0 +1,16 @@
+# C-6: a merge ran twice, and a failover forgot the latest job
+
+Independent testers, which are models, found it in release 0.4.1 (parts: jobs).
+
+**Symptom.** A repeated merge with an ID of `sort-` and 16 hex digits added its feed again. After a failover, a long job
+that had just finished was the first to be forgotten.
+
+**Cause.** `contained_job_ids` omitted IDs that looked generated, although a client prints them for a repetition. A new
+leader restored the history in the order of submission.
+
+**Fix.** Every sort's ID is listed. A finished job stores its position in the order of finishing.
+
+**Cost.** A history's manifest grows by up to 24 bytes for each merge without `--job-id`.
+
+**Tests.** `test_job_identity.py`: `test_merge_with_a_generated_id_does_not_run_twice`,
+`test_new_leader_forgets_jobs_in_the_order_of_their_end`.
