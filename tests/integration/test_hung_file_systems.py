@@ -241,3 +241,13 @@ def test_worker_starts_while_a_root_hangs(start_cluster, tmp_path):
         pause_daemon(daemon)
         cluster.start()
         assert_sort_succeeds(cluster)
+
+
+def test_hung_import_root_fails_only_the_repair_of_its_dataset(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.put_bytes("older", RECORDS)
+    with use_fuse_roots(cluster, tmp_path, SHORT_IO_TIMEOUT) as daemon:
+        pause_daemon(daemon)
+        cluster.kill_workers_and_wait(1)
+        assert "dataset imported" in cluster.run("repair", expected_exit_code=EXIT_FAILED, timeout_seconds=60).stderr
+        assert cluster.list_datasets()["older"]["health"] == "healthy"

@@ -67,7 +67,8 @@ void probe_disks(TaskRun& run, const std::stop_token& stop) {
   }
   for (const std::uint32_t index : disk_indexes) {
     io::Disk& disk = run.get_context().storage.store->get_directory(index).get_disk();
-    disk.read(io::File::open_for_reading(io::get_disk_marker_path(disk.get_directory())), /*offset=*/0,
+    const io::CallOptions options{io::get_disk_marker_path(disk.get_directory()), stop, io::IoDirection::kRead};
+    disk.read(disk.open_file(options, io::File::open_for_reading), /*offset=*/0,
               storage::allocate_heap_buffer(kIoAlignment), stop, /*is_urgent=*/true);
   }
 }
