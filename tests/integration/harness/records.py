@@ -49,12 +49,12 @@ def sort_records(data, record_size=DEFAULT_RECORD_SIZE, key=DEFAULT_KEY):
     return records[numpy.argsort(keys, kind="stable")].tobytes()
 
 
-def make_records_with_duplicates(record_count, key_size=10):
+def make_records_with_duplicates(record_count, key_size=10, lower_key_prefix=0x50):
     """Two keys have 30% of the records each, so that ranges divide them. The others have about two."""
     generator = numpy.random.default_rng(record_count)
     records = generator.integers(0, 256, (record_count, 100), dtype=numpy.uint8)
     keys = generator.integers(0, 256, (record_count // 5, key_size), dtype=numpy.uint8)
-    keys[:2, 0] = [0x50, 0xB0]
+    keys[:2, 0] = [lower_key_prefix, 0xB0]
     key_indexes = generator.integers(0, len(keys), record_count)
     records[:, :key_size] = keys[numpy.where(generator.random(record_count) < 0.6, key_indexes % 2, key_indexes)]
     return records.tobytes()
