@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: Job {{ $labels.job_id }} is expected to miss its deadline.
           action: Run `pipesort status {{ $labels.job_id }}` for the bottleneck and the stragglers.
+      - alert: PipesortDeadlineMissed
+        expr: time() - pipesort_last_late_job_finish_timestamp_seconds < 900
+        labels: {severity: warning}
+        annotations:
+          summary: A {{ $labels.kind }} job has ended after its deadline in the last 15 minutes.
+          action: Run `pipesort jobs`, and `pipesort status` for the late job.
       - alert: PipesortJobFailed
         expr: time() - pipesort_last_job_finish_timestamp_seconds{state="failed"} < 900
         labels: {severity: warning}

@@ -2,6 +2,7 @@
 
 #include <httplib.h>
 
+#include "net/security/tls_context.h"
 #include "net/transport/host_resolver.h"
 #include "proto/common.pb.h"
 #include "util/concurrency/wait.h"
@@ -91,8 +92,10 @@ std::unique_ptr<httplib::ClientImpl> LeaderConnection::take_connection(const net
   if (idle_connection_ && idle_address_ == address) {
     client = std::move(idle_connection_);
   } else if (net::is_tls_required(address.host, config_.tls)) {
-    client = std::make_unique<httplib::SSLClient>(address.host, address.port);
-    client->set_ca_cert_path(credentials_.ca_path.string());
+    auto tls_client = std::make_unique<httplib::SSLClient>(address.host, address.port);
+    tls_client->set_ca_cert_path(credentials_.ca_path.string());
+    net::restrict_named_client_ca(tls_client->ssl_context(), credentials_);
+    client = std::move(tls_client);
   } else {
     client = std::make_unique<httplib::ClientImpl>(address.host, address.port);
   }
@@ -105,7 +108,13 @@ std::unique_ptr<httplib::ClientImpl> LeaderConnection::take_connection(const net
 
 LeaderConnection::Response LeaderConnection::send_once(const net::Address& address, const ApiRequest& request,
                                                        Seconds timeout) {
-  std::unique_ptr<httplib::ClientImpl> client = take_connection(address);
+  std::unique_ptr<httplib::ClientImpl> client;
+  try {
+    client = take_connection(address);
+  } catch (const InvalidInputError& error) {
+    // The operator may be replacing the CA's file.
+    return {.failure = error.what()};
+  }
   client->set_connection_timeout(timeout);
   client->set_read_timeout(timeout);
   client->set_write_timeout(timeout);

@@ -77,11 +77,13 @@ void write_fully(const FileDescriptor& file, const std::filesystem::path& path, 
   }
 }
 
-void write_file_atomically(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
+void write_file_atomically(const std::filesystem::path& path, std::string_view contents, mode_t mode,
+                           const std::function<void(const FileDescriptor&)>& prepare) {
   const std::filesystem::path temporary_path = path.parent_path() / ("." + format_id(generate_random_id()) + ".tmp");
   const FileDescriptor file = get_file_system().open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode);
   if (!file) throw_errno("create", path);
   try {
+    if (prepare) prepare(file);
     write_fully(file, path, contents);
     if (get_file_system().fsync(file.get(), SyncSite::get_caller()) != 0) throw_errno("sync", path);
     if (get_file_system().rename(temporary_path, path) != 0) throw_errno("replace", path);

@@ -29,7 +29,8 @@ std::string read_file_range(const std::filesystem::path& path, std::uint64_t off
 void write_fully(const FileDescriptor& file, const std::filesystem::path& path, std::string_view contents);
 
 // Writes and syncs a temporary file, renames it to `path`, and syncs the directory. After a crash, `path` has either
-// its old or its new contents.
-void write_file_atomically(const std::filesystem::path& path, std::string_view contents, mode_t mode = kPublicFileMode);
+// its old or its new contents. `prepare` receives the temporary file while it is empty.
+void write_file_atomically(const std::filesystem::path& path, std::string_view contents, mode_t mode = kPublicFileMode,
+                           const std::function<void(const FileDescriptor&)>& prepare = nullptr);
 
 }  // namespace pipesort::io

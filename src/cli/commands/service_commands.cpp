@@ -34,7 +34,9 @@ void run_credentials_rotate(Context& context, const CredentialsArguments& argume
   context.print_result(
       format_json(Json{{"directory", arguments.directory}, {"stage", stage_number}, {"finished", is_finished}}),
       fmt::format("rotation stage {} of 3: copy {} to every host and restart each process, one at a time{}\n",
-                  stage_number, arguments.directory, is_finished ? "" : "; then run this command again"));
+                  stage_number, arguments.directory,
+                  is_finished ? "; then copy its ca.pem to other programs that use the API, such as Prometheus"
+                              : "; then run this command again"));
 }
 
 void add_credentials_command(Context& context, Command group, const std::string& name, const std::string& description,

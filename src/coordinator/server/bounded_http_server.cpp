@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 
+#include "net/security/tls_context.h"
 #include "util/clock.h"
 #include "util/error.h"
 #include "util/file_descriptor.h"
@@ -67,7 +68,10 @@ class ConnectionStream final : public httplib::Stream {
     size = std::min(size, unread_.size());
     std::copy_n(unread_.begin(), size, data);
     unread_ = unread_.subspan(size);
-    if (head_limit_) head_limit_->remaining_bytes -= size;
+    if (head_limit_) {
+      head_limit_->remaining_bytes -= size;
+      rename_range_header({data, size});
+    }
     return static_cast<ssize_t>(size);
   }
 
@@ -91,6 +95,20 @@ class ConnectionStream final : public httplib::Stream {
     Clock::time_point deadline;
   };
 
+  // cpp-httplib parses a Range header before any handler runs, with a std::regex that recurses for each character.
+  // Overlapping ranges would also multiply the size of a response.
+  void rename_range_header(std::span<char> head_bytes) {
+    constexpr std::string_view kName = "range";
+    for (char& character : head_bytes) {
+      if (character == '\n') {
+        line_prefix_.clear();
+      } else if (line_prefix_.size() < kName.size()) {
+        line_prefix_ += static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
+        if (line_prefix_ == kName) character = '_';
+      }
+    }
+  }
+
   const FileDescriptor descriptor_;
   const std::string peer_host_ = get_peer_host(descriptor_.get());
   std::unique_ptr<BIO, decltype(&BIO_free_all)> bio_;
@@ -99,6 +117,8 @@ class ConnectionStream final : public httplib::Stream {
   std::optional<HeadLimit> head_limit_;
   // cpp-httplib reads the lines of a chunked body one byte at a time, into a buffer without a limit.
   std::size_t line_size_ = 0;
+  // Of the head's current line, in lower case.
+  std::string line_prefix_;
 };
 
 }  // namespace
@@ -113,6 +133,7 @@ BoundedHttpServer::BoundedHttpServer(const net::Credentials& credentials, bool u
     throw InvalidInputError("cannot load certificate={} with key={}", credentials.certificate_path.string(),
                             credentials.key_path.string());
   }
+  net::add_next_certificate(context, credentials);
 }
 
 bool BoundedHttpServer::process_and_close_socket(socket_t descriptor) {
@@ -121,8 +142,6 @@ bool BoundedHttpServer::process_and_close_socket(socket_t descriptor) {
   ConnectionStream stream(descriptor, tls_context_.get());
   const auto end_head = [&stream](httplib::Request& request) {
     stream.end_head();
-    // Overlapping ranges would multiply the size of a response.
-    request.ranges.clear();
     request.headers.erase(kAgeHeader);
     request.set_header(kAgeHeader, std::to_string(get_milliseconds_since_last_data(stream.socket())));
   };

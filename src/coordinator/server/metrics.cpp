@@ -49,11 +49,15 @@ void add_job_metrics(const pb::JobList& jobs, std::vector<prometheus::MetricFami
   const SnapshotMetric stragglers(families, "job_stragglers", "Slow parts that the status of an unfinished job names.");
   // The end and the lateness of the latest job, by kind and state.
   std::map<std::pair<std::string, std::string>, std::pair<double, double>> latest_jobs;
+  std::map<std::string, double> late_finish_times_by_kind;
   for (const pb::JobStatus& job : jobs.jobs()) {
     if (job.state() != pb::JobStatus::queued && job.state() != pb::JobStatus::running) {
       const double finish_time = static_cast<double>(job.submitted_unix_ms()) / 1e3 + job.elapsed_seconds();
       auto& latest = latest_jobs[{job.kind(), pb::JobStatus::State_Name(job.state())}];
       latest = std::max(latest, {finish_time, job.lateness_seconds()});
+      if (job.lateness_seconds() > 0) {
+        late_finish_times_by_kind[job.kind()] = std::max(late_finish_times_by_kind[job.kind()], finish_time);
+      }
       continue;
     }
     const Labels labels{{"job_id", job.job_id()}, {"kind", job.kind()}};
@@ -71,6 +75,9 @@ void add_job_metrics(const pb::JobList& jobs, std::vector<prometheus::MetricFami
     finished.add(labels, latest.first);
     late.add(labels, latest.second);
   }
+  const SnapshotMetric late_finished(families, "last_late_job_finish_timestamp_seconds",
+                                     "When the latest job that missed its deadline ended.");
+  for (const auto& [kind, finish_time] : late_finish_times_by_kind) late_finished.add({{"kind", kind}}, finish_time);
 }
 
 void add_node_metrics(const pb::NodeList& nodes, std::vector<prometheus::MetricFamily>& families) {

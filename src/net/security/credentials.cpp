@@ -46,14 +46,38 @@ void check_empty(const fs::path& directory) {
   throw RefusedError("credentials directory {} exists and is not empty", directory.string());
 }
 
+using FileWriter = std::function<void(const fs::path& path, std::string_view contents)>;
+
+void write_private_file(const fs::path& path, std::string_view contents) {
+  io::write_file_atomically(path, contents, io::kPrivateFileMode);
+}
+
+void copy_owner_and_mode(const fs::path& source, const FileDescriptor& destination) {
+  io::FileSystem& file_system = io::get_file_system();
+  struct stat status {};
+  if (!destination || file_system.stat(source, status) != 0) io::throw_errno("copy the owner and mode of", source);
+  // An owner need not be a member of a group that has no access, and could then not set it.
+  const gid_t group_id = (status.st_mode & S_IRWXG) != 0 ? status.st_gid : static_cast<gid_t>(-1);
+  if (file_system.fchown(destination.get(), status.st_uid, group_id) != 0 ||
+      file_system.fchmod(destination.get(), status.st_mode & ACCESSPERMS) != 0) {
+    io::throw_errno("copy the owner and mode of", source);
+  }
+}
+
+// The operator who rotates may be root, while the services read the files as another user.
+FileWriter make_rotation_writer(const fs::path& directory) {
+  return [directory](const fs::path& path, std::string_view contents) {
+    io::write_file_atomically(path, contents, io::kPrivateFileMode,
+                              std::bind_front(copy_owner_and_mode, directory / kTokenFile));
+  };
+}
+
 // Writes the token last, so that a directory with a token is complete.
-void write_generation(const fs::path& directory, const std::vector<std::string>& hosts) {
-  const IssuedCertificate issued = issue_certificate(hosts);
-  make_private_directory(directory);
-  io::write_file_atomically(directory / kCaFile, issued.ca, io::kPrivateFileMode);
-  io::write_file_atomically(directory / kCertificateFile, issued.certificate, io::kPrivateFileMode);
-  io::write_file_atomically(directory / kKeyFile, issued.key, io::kPrivateFileMode);
-  io::write_file_atomically(directory / kTokenFile, generate_token() + "\n", io::kPrivateFileMode);
+void write_generation(const fs::path& directory, const IssuedCertificate& issued, const FileWriter& write_file) {
+  write_file(directory / kCaFile, issued.ca);
+  write_file(directory / kCertificateFile, issued.certificate);
+  write_file(directory / kKeyFile, issued.key);
+  write_file(directory / kTokenFile, generate_token() + "\n");
 }
 
 void check_private(const fs::path& path) {
@@ -96,10 +120,6 @@ std::vector<std::string> read_retired_tokens(const fs::path& directory) {
   return io::is_present(path) ? read_tokens(path) : std::vector<std::string>();
 }
 
-void copy_private_file(const fs::path& source, const fs::path& destination) {
-  io::write_file_atomically(destination, io::read_small_file(source), io::kPrivateFileMode);
-}
-
 // Returns whether the file contains the contents of `part_path`.
 bool contains_file(const fs::path& path, const fs::path& part_path) {
   return io::read_small_file(path).find(io::read_small_file(part_path)) != std::string::npos;
@@ -121,26 +141,28 @@ RotationStage find_rotation_stage(const fs::path& directory) {
 void prepare_rotation(const fs::path& directory, const std::vector<std::string>& added_hosts) {
   std::vector<std::string> hosts = parse_certificate_hosts(io::read_small_file(directory / kCertificateFile));
   hosts.insert(hosts.end(), added_hosts.begin(), added_hosts.end());
-  write_generation(directory / kNextDirectory, hosts);
-  io::write_file_atomically(
-      directory / kCaFile,
-      io::read_small_file(directory / kCaFile) + io::read_small_file(directory / kNextDirectory / kCaFile),
-      io::kPrivateFileMode);
+  const IssuedCertificate issued = issue_certificate(hosts);
+  const fs::path next = directory / kNextDirectory;
+  make_private_directory(next);
+  copy_owner_and_mode(directory, io::get_file_system().open(next, O_RDONLY | O_DIRECTORY | O_NOFOLLOW, 0));
+  const FileWriter write_file = make_rotation_writer(directory);
+  write_generation(next, issued, write_file);
+  write_file(directory / kCaFile, io::read_small_file(directory / kCaFile) + issued.ca);
 }
 
 void activate_rotation(const fs::path& directory) {
+  const FileWriter write_file = make_rotation_writer(directory);
   std::vector<std::string> retired_tokens = read_retired_tokens(directory);
   retired_tokens.push_back(read_token(directory / kTokenFile));
-  io::write_file_atomically(directory / kRetiredTokensFile, fmt::format("{}\n", fmt::join(retired_tokens, "\n")),
-                            io::kPrivateFileMode);
-  copy_private_file(directory / kTokenFile, directory / kNextDirectory / kPreviousTokenFile);
+  write_file(directory / kRetiredTokensFile, fmt::format("{}\n", fmt::join(retired_tokens, "\n")));
+  write_file(directory / kNextDirectory / kPreviousTokenFile, io::read_small_file(directory / kTokenFile));
   for (const char* const name : {kKeyFile, kCertificateFile, kTokenFile}) {
-    copy_private_file(directory / kNextDirectory / name, directory / name);
+    write_file(directory / name, io::read_small_file(directory / kNextDirectory / name));
   }
 }
 
 void finish_rotation(const fs::path& directory) {
-  copy_private_file(directory / kNextDirectory / kCaFile, directory / kCaFile);
+  make_rotation_writer(directory)(directory / kCaFile, io::read_small_file(directory / kNextDirectory / kCaFile));
   io::remove_tree(directory / kNextDirectory);
 }
 
@@ -158,7 +180,9 @@ Credentials create_credentials(const fs::path& directory, const std::vector<std:
   check_empty(directory);
   std::vector<std::string> all_hosts = {"localhost", "127.0.0.1", "::1"};
   all_hosts.insert(all_hosts.end(), hosts.begin(), hosts.end());
-  write_generation(directory, all_hosts);
+  const IssuedCertificate issued = issue_certificate(all_hosts);
+  make_private_directory(directory);
+  write_generation(directory, issued, write_private_file);
   return load_credentials(directory);
 }
 
@@ -172,21 +196,25 @@ Credentials load_credentials(const fs::path& directory) {
   // Throws if a PEM file is missing or malformed, or if the key does not match the certificate.
   create_tls_context(credentials);
   credentials.accepted_tokens = {credentials.token};
-  if (const RotationStage stage = find_rotation_stage(directory); stage != RotationStage::kFinished) {
-    const char* const name = stage == RotationStage::kPrepared ? kTokenFile : kPreviousTokenFile;
-    credentials.accepted_tokens.push_back(read_token(directory / kNextDirectory / name));
+  const fs::path next = directory / kNextDirectory;
+  if (const RotationStage stage = find_rotation_stage(directory); stage == RotationStage::kPrepared) {
+    credentials.accepted_tokens.push_back(read_token(next / kTokenFile));
+    credentials.next_certificate_path = next / kCertificateFile;
+    credentials.next_key_path = next / kKeyFile;
+    check_private(credentials.next_key_path);
+  } else if (stage == RotationStage::kActivated) {
+    credentials.accepted_tokens.push_back(read_token(next / kPreviousTokenFile));
   }
   return credentials;
 }
 
 void create_client_credentials(const fs::path& directory, std::string_view claims, const fs::path& output_directory) {
   const Credentials credentials = load_credentials(directory);
-  const fs::path next_token_path = directory / kNextDirectory / kTokenFile;
-  const std::string token = io::is_present(next_token_path) ? read_token(next_token_path) : credentials.token;
+  const std::string token = credentials.next_key_path.empty() ? credentials.token : credentials.accepted_tokens.back();
   check_empty(output_directory);
   make_private_directory(output_directory);
-  copy_private_file(credentials.ca_path, output_directory / kCaFile);
-  io::write_file_atomically(output_directory / kTokenFile, derive_token(token, claims) + "\n", io::kPrivateFileMode);
+  write_private_file(output_directory / kCaFile, io::read_small_file(credentials.ca_path));
+  write_private_file(output_directory / kTokenFile, derive_token(token, claims) + "\n");
 }
 
 Credentials load_client_credentials(const fs::path& directory) {

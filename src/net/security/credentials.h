@@ -18,6 +18,9 @@ struct Credentials {
   // Valid for server and client authentication. Both are empty for a named client.
   std::filesystem::path certificate_path;
   std::filesystem::path key_path;
+  // The new generation's, in the first stage of a rotation. Otherwise both are empty.
+  std::filesystem::path next_certificate_path;
+  std::filesystem::path next_key_path;
   // The token that this process presents. The cluster's has 64 hex digits.
   std::string token;
   // `token`, and during a rotation the other generation's token.
@@ -50,7 +53,7 @@ Credentials load_client_credentials(const std::filesystem::path& directory);
 std::string read_credentials_version(const std::filesystem::path& directory);
 
 enum class RotationStage : std::uint8_t {
-  // The old generation is presented, and both are trusted.
+  // The old generation is presented, except to named clients of the new one, and both are trusted.
   kPrepared,
   // The new generation is presented, and both are trusted.
   kActivated,
@@ -61,6 +64,7 @@ enum class RotationStage : std::uint8_t {
 // Advances the rotation of `directory` by one stage, and returns the stage reached. Consecutive stages interoperate, so
 // the operator distributes the directory and restarts the processes one by one after each call. The call that starts a
 // rotation issues a certificate for the current certificate's hosts and `added_hosts`; later calls refuse any.
+// Each file that it writes gets the owner, group and mode of the token's file.
 RotationStage rotate_credentials(const std::filesystem::path& directory,
                                  const std::vector<std::string>& added_hosts = {});
 

@@ -14,4 +14,13 @@ using TlsContext = OpensslPointer<SSL_CTX, SSL_CTX_free>;
 // none. Throws InvalidInputError.
 TlsContext create_tls_context(const Credentials& credentials);
 
+// Makes a named client trust only the last CA of its file, which is that of its token's generation, and name it to the
+// server. A file from a rotation also has the old CA, for other programs. Does nothing for the cluster's credentials.
+// Throws InvalidInputError.
+void restrict_named_client_ca(SSL_CTX* context, const Credentials& credentials);
+
+// In the first stage of a rotation, makes a server present the new certificate to a client that names its CA. Throws
+// InvalidInputError.
+void add_next_certificate(SSL_CTX* context, const Credentials& credentials);
+
 }  // namespace pipesort::net
