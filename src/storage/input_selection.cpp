@@ -16,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kMaxListedPathCount = 100;
+constexpr std::size_t kMaxListedPathSize = 1024;
 constexpr int kMaxDescribedPathCount = 10;
 
 // The names under which Hadoop, WinSCP, browsers, Flink and rclone write a file until it is complete.
@@ -26,6 +27,7 @@ constexpr std::array kAmbiguousSuffixes = {".tmp", ".part"};
 bool is_marker(std::string_view path) { return path.ends_with("/_SUCCESS") || path.ends_with(".crc"); }
 
 void list_path(pb::SkippedPaths& skipped, std::string path) {
+  if (path.size() > kMaxListedPathSize) path = replace_invalid_utf8(path.substr(0, kMaxListedPathSize)) + "...";
   auto& paths = *skipped.mutable_paths();
   const auto get_rank = [](const std::string& entry) {
     return std::pair<bool, std::string_view>(is_marker(entry), entry);

@@ -2,6 +2,7 @@
 
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <set>
 #include <sstream>
 
@@ -95,6 +96,12 @@ struct ConfigTable::State {
 };
 
 ConfigTable ConfigTable::parse(const std::filesystem::path& path, std::string_view text) {
+  // toml++ recurses for each part of a dotted key, without a limit.
+  constexpr std::ptrdiff_t kMaxDotCount = 4096;
+  if (const std::ptrdiff_t dot_count = std::ranges::count(text, '.'); dot_count > kMaxDotCount) {
+    throw InvalidInputError("{}: the file has dot_count={}, expected at most {}", path.string(), dot_count,
+                            kMaxDotCount);
+  }
   try {
     auto document = std::make_shared<Document>(Document{.path = path, .root = toml::parse(text)});
     return ConfigTable(std::make_shared<State>(State{.document = document, .table = &document->root}));

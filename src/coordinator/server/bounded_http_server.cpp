@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 
+#include "coordinator/server/connection_threads.h"
 #include "net/security/tls_context.h"
 #include "util/clock.h"
 #include "util/error.h"
@@ -123,7 +124,13 @@ class ConnectionStream final : public httplib::Stream {
 
 }  // namespace
 
-BoundedHttpServer::BoundedHttpServer(const net::Credentials& credentials, bool uses_tls) {
+BoundedHttpServer::BoundedHttpServer(const net::Credentials& credentials, bool uses_tls,
+                                     std::size_t max_connection_count,
+                                     std::function<bool(const httplib::Request&)> is_authenticated)
+    : is_authenticated_(std::move(is_authenticated)) {
+  new_task_queue = [this, max_connection_count] {
+    return new ConnectionThreads(max_connection_count, [this] { anonymous_connections_.shut_down_overdue_sockets(); });
+  };
   if (!uses_tls) return;
   tls_context_.reset(SSL_CTX_new(TLS_server_method()));
   SSL_CTX* const context = tls_context_.get();
@@ -140,8 +147,15 @@ bool BoundedHttpServer::process_and_close_socket(socket_t descriptor) {
   // OpenSSL interprets a result together with the thread's error queue, which an earlier connection may have filled.
   ERR_clear_error();
   ConnectionStream stream(descriptor, tls_context_.get());
-  const auto end_head = [&stream](httplib::Request& request) {
+  anonymous_connections_.add_socket(descriptor);
+  const auto remove_socket = [descriptor](AnonymousConnections* connections) {
+    connections->remove_socket(descriptor);
+  };
+  std::unique_ptr<AnonymousConnections, decltype(remove_socket)> anonymous_entry(&anonymous_connections_,
+                                                                                 remove_socket);
+  const auto end_head = [&](httplib::Request& request) {
     stream.end_head();
+    if (anonymous_entry && is_authenticated_(request)) anonymous_entry.reset();
     request.headers.erase(kAgeHeader);
     request.set_header(kAgeHeader, std::to_string(get_milliseconds_since_last_data(stream.socket())));
   };

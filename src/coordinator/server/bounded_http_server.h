@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "coordinator/server/anonymous_connections.h"
 #include "net/security/credentials.h"
 #include "util/numeric.h"
 
@@ -19,11 +20,15 @@ inline constexpr const char* kAgeHeader = "REQUEST_AGE_MS";
 class BoundedHttpServer final : public httplib::Server {
  public:
   // With `uses_tls`, requires TLS 1.3, and throws InvalidInputError if the certificate or the key cannot be loaded.
-  BoundedHttpServer(const net::Credentials& credentials, bool uses_tls);
+  // At `max_connection_count`, it closes the connections on which no request has satisfied `is_authenticated`.
+  BoundedHttpServer(const net::Credentials& credentials, bool uses_tls, std::size_t max_connection_count,
+                    std::function<bool(const httplib::Request&)> is_authenticated);
 
  private:
   bool process_and_close_socket(socket_t descriptor) override;
 
+  const std::function<bool(const httplib::Request&)> is_authenticated_;
+  AnonymousConnections anonymous_connections_;
   // Null without TLS.
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> tls_context_{nullptr, SSL_CTX_free};
 };

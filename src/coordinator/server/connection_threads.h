@@ -2,8 +2,9 @@
 
 #include <httplib.h>
 
-#include <atomic>
+#include <condition_variable>
 
+#include "util/concurrency/mutex.h"
 #include "util/concurrency/thread_pool.h"
 
 namespace pipesort::coordinator {
@@ -12,17 +13,20 @@ namespace pipesort::coordinator {
 // exhaust. Only the accepting thread may call the methods.
 class ConnectionThreads final : public httplib::TaskQueue {
  public:
-  explicit ConnectionThreads(std::size_t max_thread_count)
-      : max_thread_count_(max_thread_count), threads_(max_thread_count, kIdleTimeout) {}
+  ConnectionThreads(std::size_t max_thread_count, std::function<void()> on_exhaustion)
+      : max_thread_count_(max_thread_count),
+        on_exhaustion_(std::move(on_exhaustion)),
+        threads_(max_thread_count, kIdleTimeout) {}
 
-  // Blocks while all threads are busy, which leaves further connections in the listen backlog.
+  // Blocks while all threads are busy, which leaves further connections in the listen backlog. Meanwhile it calls
+  // `on_exhaustion` repeatedly.
   void enqueue(std::function<void()> serve_connection) override {
-    connection_count_.wait(max_thread_count_);
-    ++connection_count_;
+    reserve_thread();
     threads_.post([this, serve_connection = std::move(serve_connection)](const std::stop_token& /*stop*/) {
       serve_connection();
+      const MutexLock lock(mutex_);
       --connection_count_;
-      connection_count_.notify_one();
+      connection_ended_.notify_one();
     });
   }
 
@@ -32,8 +36,21 @@ class ConnectionThreads final : public httplib::TaskQueue {
   // A new thread for each connection raises the peak memory; see journal/http-api.md.
   static constexpr std::chrono::hours kIdleTimeout{1};
 
+  void reserve_thread() {
+    constexpr std::chrono::milliseconds kPollInterval{100};
+    MutexLock lock(mutex_);
+    while (connection_count_ == max_thread_count_) {
+      on_exhaustion_();
+      connection_ended_.wait_for(lock, kPollInterval);
+    }
+    ++connection_count_;
+  }
+
   const std::size_t max_thread_count_;
-  std::atomic<std::uint32_t> connection_count_ = 0;
+  const std::function<void()> on_exhaustion_;
+  Mutex mutex_;
+  std::condition_variable connection_ended_;
+  std::size_t connection_count_ GUARDED_BY(mutex_) = 0;
   ThreadPool threads_;
 };
 

@@ -1,7 +1,6 @@
 #include "coordinator/server/http_server.h"
 
 #include "coordinator/server/bounded_http_server.h"
-#include "coordinator/server/connection_threads.h"
 #include "util/error.h"
 #include "util/json.h"
 #include "util/logging.h"
@@ -166,8 +165,11 @@ HttpServer::HttpServer(const net::Address& address, net::Credentials credentials
                        std::vector<Route> routes)
     : credentials_(std::move(credentials)),
       routes_(std::move(routes)),
-      server_(std::make_unique<BoundedHttpServer>(credentials_, net::is_tls_required(address.host, force_tls))) {
-  server_->new_task_queue = [] { return new ConnectionThreads(kMaxHttpConnectionCount); };
+      server_(
+          std::make_unique<BoundedHttpServer>(credentials_, net::is_tls_required(address.host, force_tls),
+                                              kMaxHttpConnectionCount, [this](const httplib::Request& request) {
+                                                return authenticate(request, "Authorization", credentials_).has_value();
+                                              })) {
   server_->set_tcp_nodelay(true)
       .set_keep_alive_timeout(kKeepAliveSeconds)
       .set_keep_alive_max_count(kMaxRequestsPerConnection)

@@ -4,11 +4,13 @@
 
 #include "catalog/catalog_backup.h"
 #include "catalog/database_size.h"
+#include "catalog/isolation_query.h"
 #include "coordinator/core/dataset_registry.h"
 #include "coordinator/server/api_routes.h"
 #include "coordinator/server/term_driver.h"
 #include "coordinator/store/backup_checks.h"
 #include "coordinator/store/catalog_restore.h"
+#include "net/rpc/channel.h"
 #include "util/concurrency/thread_group.h"
 #include "util/concurrency/wait.h"
 #include "util/descriptor_limit.h"
@@ -37,14 +39,23 @@ std::optional<net::Address> find_api_address(const std::optional<std::string>& i
 
 // Returns null if `stop` is requested first. Throws InvalidInputError if etcd is too old.
 std::unique_ptr<catalog::Leadership> wait_for_leadership(catalog::LeaderElection& election, LeaderProxy& proxy,
-                                                         const std::stop_token& stop) {
+                                                         const catalog::CatalogOptions& options,
+                                                         net::Transport& transport, const std::stop_token& stop) {
   const std::unique_ptr<LeaderProxy, void (*)(LeaderProxy*)> stop_forwarding_on_exit(
       &proxy, [](LeaderProxy* stopped_proxy) { stopped_proxy->set_leader(std::nullopt); });
+  catalog::IsolationQuery isolation_query(options);
+  std::atomic<bool> has_worker_connected = false;
+  // Destroying the channel closes it, and the worker tries the next coordinator.
+  const net::ChannelListener listener(transport, [&](std::unique_ptr<net::Channel> /*channel*/) {
+    has_worker_connected = true;
+    return net::ChannelCallbacks();
+  });
   std::string logged_error;
   while (!stop.stop_requested()) {
     try {
       if (std::unique_ptr<catalog::Leadership> leadership = election.try_campaign()) return leadership;
       proxy.set_leader(find_api_address(election.get_other_leader()));
+      if (has_worker_connected.exchange(false)) isolation_query.answer_query();
       logged_error.clear();
     } catch (const InvalidInputError&) {
       throw;
@@ -85,7 +96,7 @@ void run_coordinator(const std::filesystem::path& config_path, const std::stop_t
                                  thread_stop);
   });
   catalog::LeaderElection election(config.catalog, get_process_identity(api_address, config.advertised_api_address));
-  while (std::unique_ptr<catalog::Leadership> leadership = wait_for_leadership(election, proxy, stop)) {
+  while (std::unique_ptr<catalog::Leadership> leadership = wait_for_leadership(election, proxy, config.catalog, transport, stop)) {
     run_leader_term(config, *leadership, transport, state, metrics, stop);
     leadership.reset();
     // A standby gets the first attempt, in case the term ended for a reason that is local to this process.

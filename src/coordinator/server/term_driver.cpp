@@ -2,6 +2,7 @@
 
 #include "catalog/compaction.h"
 #include "catalog/etcd_catalog_store.h"
+#include "coordinator/server/isolation_monitor.h"
 #include "coordinator/server/worker_connections.h"
 #include "net/transport/delay_monitor.h"
 #include "util/concurrency/thread_group.h"
@@ -79,9 +80,12 @@ class TimedCatalogStore final : public catalog::CatalogStore {
 
 // Runs the threads of a term until one of them fails or `stop` is requested.
 void drive_state_machine(const CoordinatorConfig& config, const catalog::Leadership& leadership,
-                         WorkerConnections& connections, net::DelayMonitor& delay_monitor, LeaderState& state,
+                         WorkerConnections& connections, net::Transport& transport, LeaderState& state,
                          Metrics& metrics, const std::stop_token& term_stop) {
+  net::DelayMonitor& delay_monitor = transport.get_delay_monitor();
   ThreadGroup threads(term_stop);
+  threads.spawn("isolation",
+                [&](const std::stop_token& stop) { monitor_isolation(config, transport, connections, stop); });
   threads.spawn("worker-events",
                 [&](const std::stop_token& stop) { deliver_worker_events(connections, state, metrics, stop); });
   threads.spawn("ticks", [&](const std::stop_token& stop) {
@@ -137,7 +141,7 @@ void run_leader_term(const CoordinatorConfig& config, const catalog::Leadership&
   state.attach(*coordinator, leadership);
   std::string reason = "stop requested";
   try {
-    drive_state_machine(config, leadership, connections, transport.get_delay_monitor(), state, metrics, stop);
+    drive_state_machine(config, leadership, connections, transport, state, metrics, stop);
   } catch (const std::exception& error) {
     if (!stop.stop_requested()) reason = error.what();
   }

@@ -15,6 +15,7 @@ net::ChannelCallbacks WorkerConnections::accept(std::unique_ptr<net::Channel> ch
   connections_[connection].channel = std::move(channel);
   return {.on_message =
               [this, connection](const std::string& bytes) {
+                has_received_message_ = true;
                 events_.push(WorkerEvent{connection, net::parse_message<pb::WorkerMessage>(bytes)});
               },
           .on_close =

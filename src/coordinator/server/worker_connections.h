@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <optional>
 #include <variant>
@@ -45,6 +46,9 @@ class WorkerConnections {
   // Sets the value of later heartbeats.
   void set_cluster_delay(Seconds delay);
 
+  // Returns whether any message has arrived since the previous call.
+  bool take_received_flag() { return has_received_message_.exchange(false); }
+
  private:
   struct Connection {
     std::unique_ptr<net::Channel> channel;
@@ -58,6 +62,7 @@ class WorkerConnections {
   // An empty entry is a marker of wait_for_backlog().
   BlockingQueue<std::optional<WorkerEvent>> events_;
   BlockingQueue<std::monostate> reached_markers_;
+  std::atomic<bool> has_received_message_ = false;
   Mutex mutex_;
   ConnectionId last_connection_id_ GUARDED_BY(mutex_) = 0;
   std::map<ConnectionId, Connection> connections_ GUARDED_BY(mutex_);

@@ -35,7 +35,7 @@ bool TlsHandshake::advance(Bytes input, std::string& output) {
                 "buffer a TLS handshake");
   const int result = SSL_do_handshake(connection);
   if (result != 1 && SSL_get_error(connection, result) != SSL_ERROR_WANT_READ) {
-    throw UnavailableError("TLS: {}", take_openssl_error());
+    throw HandshakeDeniedError("TLS: {}", take_openssl_error());
   }
   output += get_contents(SSL_get_wbio(connection));
   check_openssl(BIO_reset(SSL_get_wbio(connection)) == 1, "clear the output of a TLS handshake");

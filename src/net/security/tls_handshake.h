@@ -8,6 +8,12 @@
 
 namespace pipesort::net {
 
+// The peer of a handshake has not proved its identity.
+class HandshakeDeniedError : public UnavailableError {
+ public:
+  using UnavailableError::UnavailableError;
+};
+
 enum class Role : std::uint8_t { kClient, kServer };
 
 // One end of a TLS handshake by OpenSSL, without I/O. Its result is the two application traffic secrets, under which no

@@ -1,5 +1,6 @@
 #include "net/transport/connection.h"
 
+#include "net/security/audit_record.h"
 #include "net/transport/failure_timer.h"
 #include "net/transport/socket_options.h"
 #include "util/numeric.h"
@@ -190,7 +191,15 @@ void Connection::start_handshake(Role role, const tcp::endpoint& peer) {
 }
 
 bool Connection::advance_handshake() {
-  const bool is_authenticated = setup_->handshake->advance();
+  bool is_authenticated = false;
+  try {
+    is_authenticated = setup_->handshake->advance();
+  } catch (const HandshakeDeniedError& error) {
+    if (setup_->handshake->get_role() == Role::kServer) {
+      AuditRecord(nullptr, peer_name_, "connect").log_failure(AuthenticationError("{}", error.what()));
+    }
+    throw;
+  }
   if (!stream_->flush()) start_writing();
   if (!is_authenticated) {
     wait_for_socket(tcp::socket::wait_read, &Connection::read_frames);

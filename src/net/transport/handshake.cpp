@@ -95,11 +95,11 @@ void Handshake::check_hmac() {
   const std::string_view peer_hmac(peer_hmac_.data(), peer_hmac_.size());
   if (role_ == Role::kClient) {
     if (is_same_secret(compute_hmac(Role::kServer, credentials_.token), peer_hmac)) return;
-    throw UnavailableError("authentication failed: the peer has a different token");
+    throw HandshakeDeniedError("authentication failed: the peer has a different token");
   }
   const std::string_view claims(claims_.begin(), std::ranges::find(claims_, '\0'));
   // Empty claims would stand for the cluster's token, whose holder must present the certificate.
-  if (claims.empty() == is_client_named()) throw UnavailableError("authentication failed: the claims are empty");
+  if (claims.empty() == is_client_named()) throw HandshakeDeniedError("authentication failed: the claims are empty");
   for (const std::string& cluster_token : credentials_.accepted_tokens) {
     const std::string token = derive_token(cluster_token, claims);
     if (!is_same_secret(compute_hmac(Role::kClient, token), peer_hmac)) continue;
@@ -110,7 +110,7 @@ void Handshake::check_hmac() {
     stream_.queue(std::as_bytes(std::span(hmac)));
     return;
   }
-  throw UnavailableError("authentication failed: the peer has a different token");
+  throw HandshakeDeniedError("authentication failed: the peer has a different token");
 }
 
 std::string Handshake::compute_hmac(Role role, const std::string& token) const {

@@ -52,6 +52,8 @@ class Handshake {
   // peer is authenticated. Throws UnavailableError.
   bool advance();
 
+  Role get_role() const { return role_; }
+
   // Valid after advance() has returned true.
   ServiceRequest get_request() const;
   std::uint32_t get_peer_rack_id() const { return peer_greeting_.rack_id; }
