@@ -10,7 +10,7 @@ groups:
           summary: Job {{ $labels.job_id }} is expected to miss its deadline.
           action: Run `pipesort status {{ $labels.job_id }}` for the bottleneck and the stragglers.
       - alert: PipesortDeadlineMissed
-        expr: time() - pipesort_last_late_job_finish_timestamp_seconds < 900
+        expr: time() - (pipesort_last_late_job_finish_timestamp_seconds > 0) < 900
         labels: {severity: warning}
         annotations:
           summary: A {{ $labels.kind }} job has ended after its deadline in the last 15 minutes.

@@ -30,7 +30,7 @@ HEALTHY_SERIES = {
 # The alert, the series that differ, a minute in which nothing fires, and one in which only that alert does.
 CASES = [
     ("DeadlineAtRisk", {'pipesort_job_deadline_at_risk{job_id="a",kind="sort"}': 1}, 0, 1),
-    ("DeadlineMissed", {'pipesort_last_late_job_finish_timestamp_seconds{kind="sort"}': 0}, 15, 14),
+    ("DeadlineMissed", {'pipesort_last_late_job_finish_timestamp_seconds{kind="sort"}': 60}, 16, 15),
     ("JobFailed", {'pipesort_last_job_finish_timestamp_seconds{kind="put",state="failed"}': 0}, 15, 14),
     ("NoRecentSort", {LAST_SORT: 0}, 26 * 60, 26 * 60 + 1),
     ("NoRecentSort", {LAST_SORT: None}, 26 * 60 - 1, 26 * 60),

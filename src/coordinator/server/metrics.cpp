@@ -55,9 +55,8 @@ void add_job_metrics(const pb::JobList& jobs, std::vector<prometheus::MetricFami
       const double finish_time = static_cast<double>(job.submitted_unix_ms()) / 1e3 + job.elapsed_seconds();
       auto& latest = latest_jobs[{job.kind(), pb::JobStatus::State_Name(job.state())}];
       latest = std::max(latest, {finish_time, job.lateness_seconds()});
-      if (job.lateness_seconds() > 0) {
-        late_finish_times_by_kind[job.kind()] = std::max(late_finish_times_by_kind[job.kind()], finish_time);
-      }
+      double& late_finish_time = late_finish_times_by_kind[job.kind()];
+      if (job.lateness_seconds() > 0) late_finish_time = std::max(late_finish_time, finish_time);
       continue;
     }
     const Labels labels{{"job_id", job.job_id()}, {"kind", job.kind()}};
