@@ -104,6 +104,20 @@ CatalogSnapshot read_catalog_snapshot(EtcdClient& client, const CatalogCipher& c
   return snapshot;
 }
 
+std::optional<std::string> read_catalog_entry(EtcdClient& client, const CatalogCipher& cipher,
+                                              const std::string& prefix, const std::string& key) {
+  CatalogEntries entries;
+  for (const std::string& entry_key : {kPendingChangeKey, key}) {
+    const std::optional<EtcdEntry> entry = client.get(get_entry_prefix(prefix) + entry_key);
+    if (!entry) continue;
+    std::map<std::string, std::string> pages;
+    client.scan(get_page_prefix(prefix, entry_key), [&](EtcdEntry page) { pages[page.key] = std::move(page.value); });
+    entries[entry_key] = decode_value(cipher, prefix, entry_key, entry->value, pages).bytes;
+  }
+  apply_pending_change(entries);
+  return entries.contains(key) ? std::optional(entries.at(key)) : std::nullopt;
+}
+
 std::string serialize_change(const CatalogEntries& puts, const std::vector<std::string>& deletes) {
   pb::CatalogChange change;
   change.mutable_puts()->insert(puts.begin(), puts.end());

@@ -46,6 +46,10 @@ struct CatalogSnapshot {
 // EtcdGateway::post().
 CatalogSnapshot read_catalog_snapshot(EtcdClient& client, const CatalogCipher& cipher, const std::string& prefix);
 
+// Returns the committed value of one key, without reading the others. Throws as read_catalog_snapshot() does.
+std::optional<std::string> read_catalog_entry(EtcdClient& client, const CatalogCipher& cipher,
+                                              const std::string& prefix, const std::string& key);
+
 struct CatalogChange {
   CatalogEntries puts;
   std::vector<std::string> deletes;

@@ -33,8 +33,15 @@ std::optional<pb::ReadLease> Lease::renew(const std::stop_token& stop, pb::Lease
     return answer;
   } catch (const Error& error) {
     if (!stop.stop_requested()) spdlog::warn("lease_not_renewed error={}", quote_log_value(error.what()));
+    const MutexLock lock(mutex_);
+    if (error.get_code() == ErrorCode::kRefused) refusal_ = error.what();
     return std::nullopt;
   }
+}
+
+void Lease::throw_if_refused() const {
+  const MutexLock lock(mutex_);
+  if (!refusal_.empty()) throw RefusedError("{}", refusal_);
 }
 
 void Lease::record_read(const std::string& local_user, std::uint64_t byte_count) const {

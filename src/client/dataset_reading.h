@@ -33,6 +33,8 @@ class Lease {
   // Returns the leader's answer, or nothing after a failure. That does not end the reading: once the lease has expired,
   // the workers may refuse the reads.
   std::optional<pb::ReadLease> renew(const std::stop_token& stop, pb::LeaseUpdate update = {}) const;
+  // Throws RefusedError if the leader has refused the token in a renewal.
+  void throw_if_refused() const;
 
   // Adds to the totals that the next renewal or the release reports to the audit log. `local_user` may be empty.
   void record_read(const std::string& local_user, std::uint64_t byte_count) const;
@@ -56,6 +58,7 @@ class Lease {
   const std::stop_token stop_;
   const std::shared_ptr<const pb::ReadLease> lease_;
   mutable Mutex mutex_;
+  mutable std::string refusal_ GUARDED_BY(mutex_);
   mutable std::map<std::string, UserReads> reads_by_user_ GUARDED_BY(mutex_);
   mutable bool has_new_user_ GUARDED_BY(mutex_) = false;
 };

@@ -47,7 +47,9 @@ void refuse_imported_output(ApiClient& api, const std::string& path, const std::
   file.set_mtime_ns(io::convert_status(status).mtime_ns);
   const pb::DatasetList list = api.find_importing_datasets(file, stop);
   if (list.datasets().empty()) return;
-  throw RefusedError("output {} is an imported file of dataset {}", path, list.datasets(0).name());
+  const std::string& name = list.datasets(0).name();
+  throw RefusedError("output {} is an imported file of {}", path,
+                     name.empty() ? "another client's dataset" : "dataset " + name);
 }
 
 class Downloader {
@@ -88,6 +90,7 @@ class Downloader {
   void read_with_retries(const std::function<void(const Sources&)>& read, const std::uint64_t& position,
                          const std::stop_token& stop) const {
     for (std::optional<std::uint64_t> failed_position;; dataset_.refresh(stop)) {
+      dataset_.get_sources()->lease->throw_if_refused();
       try {
         return read(*dataset_.get_sources());
       } catch (const UnavailableError&) {

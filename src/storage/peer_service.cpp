@@ -82,6 +82,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
 
   void set_active_leases(const pb::ActiveLeases& leases) { read_permissions_.set_active_leases(leases); }
 
+  void handle_leader_message() { read_permissions_.handle_leader_message(); }
+
   bool take_memory_shortage() { return has_memory_shortage_.exchange(false); }
 
   void handle_write(const Call& call) {
@@ -259,6 +261,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     pb::ReadFileReply reply;
     try {
       RecordBlock block = read.wait(stop);
+      read_permissions_.recheck_read(call->get_client(), request);
       const auto buffer = std::make_shared<const Buffer>(std::move(block.buffer));
       call->reply(reply, slice_buffer(buffer, block.records));
       if (request.replica().has_imported()) return;
@@ -380,6 +383,8 @@ PeerService::~PeerService() {
 }
 
 void PeerService::set_active_leases(const pb::ActiveLeases& leases) { handlers_->set_active_leases(leases); }
+
+void PeerService::handle_leader_message() { handlers_->handle_leader_message(); }
 
 bool PeerService::take_memory_shortage() { return handlers_->take_memory_shortage(); }
 

@@ -20,6 +20,8 @@ class PeerService {
 
   // Refuses later reads under the leases that have ended.
   void set_active_leases(const pb::ActiveLeases& leases);
+  // Named clients may read only while the leader keeps sending messages.
+  void handle_leader_message();
 
   std::set<std::uint64_t> list_unfinished_dataset_ids() const;
   // Discards the unfinished files of a dataset, whose writers may have died.

@@ -137,6 +137,7 @@ void WorkerNode::handle_message(pb::CoordinatorMessage message) {
     const auto& times = message.revocations().revoked_unix_ms();
     net::set_revocations(transport_, {times.begin(), times.end()});
   }
+  peer_service_.handle_leader_message();
   for (pb::TaskSpec& spec : *message.mutable_start_tasks()) {
     tasks_.start_task(std::move(spec), create_context(failure_timeout));
   }

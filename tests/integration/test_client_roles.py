@@ -11,7 +11,7 @@ import yaml
 from harness.api import Api, wait_for_leader
 from harness.clients import NamedClient, list_audit_events
 from harness.mounts import mount_cluster, read_partitions, requires_fuse
-from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED, EXIT_UNAVAILABLE, REPOSITORY, run_pipesort
+from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED, REPOSITORY, run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
 
@@ -183,6 +183,6 @@ def test_worker_refuses_a_download_whose_token_is_revoked(start_cluster):
     cluster.write_import_file(0, 0, "part-0", RECORDS)
     cluster.run("import", "later", "--glob", "part-0")
     cluster.throttle_workers("1GB/s")
-    assert "revoked" in download.wait(expected_exit_code=EXIT_UNAVAILABLE).stderr
+    assert "revoked" in download.wait(expected_exit_code=EXIT_REFUSED).stderr
     assert len(download.stdout) < 100_000_000
     assert list_audit_events(cluster, process="worker-0", client="leaver", action="call_worker", outcome="denied")

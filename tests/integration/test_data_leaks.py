@@ -96,7 +96,7 @@ def test_worker_refuses_a_download_whose_lease_has_expired(start_cluster):
     download.process.send_signal(signal.SIGSTOP)
     cluster.throttle_workers("1GB/s")
     try:
-        wait_until(lambda: list_audit_events(cluster, action="serve_reads"), "the worker has ended the lease")
+        wait_until(lambda: list_audit_events(cluster, action="serve_reads", is_final="true"), "the lease has ended")
     finally:
         download.process.send_signal(signal.SIGCONT)
         download.wait(expected_exit_code=None)

@@ -8,6 +8,8 @@ namespace {
 // A revocation also covers the tokens that are created until its time has come.
 constexpr std::int64_t kMaxClockSkewMs = std::int64_t{24} * 3600 * 1000;
 
+constexpr std::int64_t kClockToleranceMs = 2000;
+
 pb::Revocations encode_revocations(const net::RevocationTimes& times) {
   pb::Revocations revocations;
   revocations.mutable_revoked_unix_ms()->insert(times.begin(), times.end());
@@ -22,11 +24,31 @@ ClientTable::ClientTable(TermState& term, Membership& membership, const std::vec
   membership_.set_revocations(encode_revocations(list_revocations()));
 }
 
+// A token from a fast clock can be older than a revocation that precedes its creation time. Workers need not learn of
+// it, since the leader has signed nothing for it.
+void ClientTable::check_creation_time(const net::ClientIdentity& client) {
+  pb::ClientStatus& status = clients_[client.name];
+  status.set_name(client.name);
+  if (std::ranges::count(status.postdated_unix_ms(), client.created_unix_ms) == 0) {
+    const bool has_revocation = status.revoked_unix_ms() > 0 || is_catalog_restored();
+    const std::int64_t max_unix_ms =
+        std::max(term_.environment.get_unix_ms() + kClockToleranceMs, status.created_unix_ms());
+    if (!has_revocation || client.created_unix_ms <= max_unix_ms) return;
+    status.add_postdated_unix_ms(client.created_unix_ms);
+    term_.catalog.put(make_catalog_key(kClientPrefix, client.name), status);
+    term_.catalog.commit();
+  }
+  throw net::AuthenticationError(
+      "the token of client {} is revoked, because its created_unix_ms={} was ahead of the leader's clock and the name "
+      "has been revoked before; correct the clocks, and create a new token",
+      client.name, client.created_unix_ms);
+}
+
 void ClientTable::stage_use(const net::ClientIdentity& client) {
   client.check_not_revoked(list_revocations());
+  check_creation_time(client);
   pb::ClientStatus& status = clients_[client.name];
   if (client.created_unix_ms <= status.created_unix_ms()) return;
-  status.set_name(client.name);
   status.set_role(std::string(net::get_role_name(client.role)));
   status.set_created_unix_ms(client.created_unix_ms);
   const net::TokenLimits& limits = client.limits;
@@ -45,11 +67,9 @@ pb::ClientStatus ClientTable::stage_revocation(const std::string& name, std::int
   if (caller_unix_ms > unix_ms + kMaxClockSkewMs) {
     throw InvalidInputError("unix_ms={} is more than a day ahead of the leader's unix_ms={}", caller_unix_ms, unix_ms);
   }
-  return stage_revocation_until(name, std::max(unix_ms, caller_unix_ms));
-}
-
-void ClientTable::stage_revocation_of_all() {
-  stage_revocation_until(net::kAllClientNames, term_.environment.get_unix_ms());
+  pb::ClientStatus status = stage_revocation_until(name, std::max(unix_ms, caller_unix_ms));
+  status.clear_postdated_unix_ms();
+  return status;
 }
 
 pb::ClientStatus ClientTable::stage_revocation_until(const std::string& name, std::int64_t unix_ms) {
@@ -69,6 +89,7 @@ pb::ClientList ClientTable::list_clients() const {
     if (name == net::kAllClientNames) continue;
     if (all != clients_.end())
       status.set_revoked_unix_ms(std::max(status.revoked_unix_ms(), all->second.revoked_unix_ms()));
+    status.clear_postdated_unix_ms();
     *list.add_clients() = status;
   }
   return list;

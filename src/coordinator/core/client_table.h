@@ -17,12 +17,13 @@ class ClientTable {
   // Revokes the tokens with `name` that were created until now, by this clock or by that of `caller_unix_ms`. Workers
   // learn of it after the commit. Throws InvalidInputError.
   pb::ClientStatus stage_revocation(const std::string& name, std::int64_t caller_unix_ms);
-  // For a catalog that has gone back in time, and so may lack revocations.
-  void stage_revocation_of_all();
 
+  // A restore leaves its revocation of all names.
+  bool is_catalog_restored() const { return clients_.contains(net::kAllClientNames); }
   pb::ClientList list_clients() const;
 
  private:
+  void check_creation_time(const net::ClientIdentity& client);
   pb::ClientStatus stage_revocation_until(const std::string& name, std::int64_t unix_ms);
   net::RevocationTimes list_revocations() const;
 

@@ -28,6 +28,7 @@ void LeaseTable::announce_active_leases() {
   pb::ActiveLeases active;
   active.set_leader_revision(term_.leader_revision);
   active.set_granted_count(granted_count_);
+  active.set_max_silence_seconds(term_.options.lease_ttl_seconds + term_.options.failure_timeout_seconds);
   for (const auto& [lease_id, lease] : leases_) {
     if (!lease.client_name.empty()) active.add_lease_ids(lease_id);
   }

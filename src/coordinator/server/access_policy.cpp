@@ -4,6 +4,7 @@
 #include <set>
 
 #include "coordinator/core/names.h"
+#include "proto/api_server.pb.h"
 #include "util/json.h"
 #include "util/request_lists.h"
 
@@ -15,11 +16,33 @@ void check_path_permission(const net::ClientIdentity& client, net::Access access
   client.require_access(access, subject, path.lexically_normal().string());
 }
 
+void check_input_permission(const net::ClientIdentity& client, const pb::JobRequest& request) {
+  const RequestNames names = get_request_names(request);
+  for (const std::string& input : names.inputs) client.require_access(net::Access::kRead, "dataset", input);
+}
+
+void add_job_fields(const std::string& body, net::AuditRecord& record) {
+  const auto request = parse_json<pb::JobRequest>(body);
+  record.add_field("kind", get_job_kind(request));
+  RequestNames names = get_request_names(request);
+  if (names.has_output) names.inputs.push_back(names.output);
+  record.add_field("datasets", fmt::to_string(fmt::join(names.inputs, " ")));
+  pb::JobRequest arguments = request;
+  // Up to 32 KiB of the client's own paths.
+  if (arguments.has_put()) arguments.mutable_put()->clear_source_paths();
+  record.add_field("request", format_json(arguments));
+}
+
+void add_expiry_fields(const std::string& body, net::AuditRecord& record) {
+  record.add_field("request", format_json(parse_json<pb::ExpireRequest>(body)));
+}
+
 }  // namespace
 
 using enum net::ClientRole;
 
 RoutePolicy get_route_policy(const Route& route) {
+  constexpr bool kAudited = true;
   constexpr bool kNotAudited = false;
   static const std::map<std::string, RoutePolicy> kPolicies = {
       // Their responses have no keys.
@@ -38,12 +61,12 @@ RoutePolicy get_route_policy(const Route& route) {
       {"DELETE /v1/leases/{lease_id}", {kReader, "release_lease", kNotAudited}},
       {"POST /v1/imported-files/lookup", {kReader, "find_imported_file", kNotAudited}},
 
-      {"POST /v1/jobs", {kWriter, "submit_job"}},
+      {"POST /v1/jobs", {kWriter, "submit_job", kAudited, add_job_fields}},
       {"POST /v1/jobs/{job_id}/cancel", {kWriter, "cancel_job"}},
       {"POST /v1/jobs/{job_id}/allocations", {kWriter, "allocate_files", kNotAudited}},
       {"POST /v1/jobs/{job_id}/commit", {kWriter, "commit_put"}},
       {"DELETE /v1/datasets/{name}", {kWriter, "remove_dataset"}},
-      {"POST /v1/expire", {kWriter, "expire_datasets"}},
+      {"POST /v1/expire", {kWriter, "expire_datasets", kAudited, add_expiry_fields}},
 
       {"GET /v1/clients", {kAdministrator, "list_clients", kNotAudited}},
       {"POST /v1/clients/{name}/revoke", {kAdministrator, "revoke_client"}},
@@ -77,26 +100,14 @@ void check_job_permission(const net::ClientIdentity& client, const pb::JobReques
   for (const std::string& glob : list_globs(request.import())) check_path_permission(client, kRead, "the files", glob);
 }
 
-void check_input_permission(const net::ClientIdentity& client, const pb::JobRequest& request) {
-  const RequestNames names = get_request_names(request);
-  for (const std::string& input : names.inputs) client.require_access(net::Access::kRead, "dataset", input);
+void check_plan_permission(const net::ClientIdentity& client, const pb::JobRequest& request) {
+  client.role >= kWriter ? check_job_permission(client, request) : check_input_permission(client, request);
 }
 
 void check_job_owner(const net::ClientIdentity& client, const pb::JobStatus& job) {
   if (client.is_administrator() || client.name == job.submitted_by()) return;
   throw net::PermissionError("client {} may change only its own jobs, but job {} has submitted_by={:?}", client.name,
                              job.job_id(), job.submitted_by());
-}
-
-void add_audit_fields(const pb::JobRequest& request, net::AuditRecord& record) {
-  record.add_field("kind", get_job_kind(request));
-  RequestNames names = get_request_names(request);
-  if (names.has_output) names.inputs.push_back(names.output);
-  record.add_field("datasets", fmt::to_string(fmt::join(names.inputs, " ")));
-  pb::JobRequest arguments = request;
-  // Up to 32 KiB of the client's own paths.
-  if (arguments.has_put()) arguments.mutable_put()->clear_source_paths();
-  record.add_field("request", format_json(arguments));
 }
 
 }  // namespace pipesort::coordinator

@@ -11,6 +11,8 @@ struct RoutePolicy {
   std::string action;
   // A denied request is audited in any case.
   bool is_audited = true;
+  // Adds what the request's body concerns. May be null. Throws InvalidInputError.
+  void (*add_audit_fields)(const std::string& body, net::AuditRecord& record) = nullptr;
 };
 
 // A route that has not been given a policy is for administrators, and is audited.
@@ -20,13 +22,10 @@ RoutePolicy get_route_policy(const Route& route);
 // given a role is for administrators.
 void check_job_permission(const net::ClientIdentity& client, const pb::JobRequest& request);
 
-// Throws PermissionError unless `client` may read the datasets that `request` reads.
-void check_input_permission(const net::ClientIdentity& client, const pb::JobRequest& request);
+// Throws PermissionError unless `client` may read the inputs of `request` and, if it is a writer, may submit it.
+void check_plan_permission(const net::ClientIdentity& client, const pb::JobRequest& request);
 
 // Throws PermissionError unless `client` has submitted `job`, or is an administrator.
 void check_job_owner(const net::ClientIdentity& client, const pb::JobStatus& job);
-
-// Adds the job's ID, kind, datasets and arguments.
-void add_audit_fields(const pb::JobRequest& request, net::AuditRecord& record);
 
 }  // namespace pipesort::coordinator

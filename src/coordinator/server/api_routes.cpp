@@ -122,7 +122,6 @@ class JobWaiter {
 HttpResponse submit_job(LeaderState& state, JobWaiter& waiter, const HttpRequest& request) {
   const JobQuery query = parse_job_query(request);
   const auto job = parse_json<pb::JobRequest>(request.body);
-  add_audit_fields(job, request.audit);
   check_job_permission(request.client, job);
   state.check_imports(ImportCheckScope::kSuspectWorkers);
   const net::Access path_access = job.has_import() ? net::Access::kRead : net::Access::kWrite;
@@ -135,7 +134,10 @@ HttpResponse submit_job(LeaderState& state, JobWaiter& waiter, const HttpRequest
 }
 
 void require_own_job(LeaderState& state, const HttpRequest& request) {
-  check_job_owner(request.client, state.call(&Coordinator::get_job_status, request.path_parameter));
+  const pb::JobStatus job = state.call(&Coordinator::get_job_status, request.path_parameter);
+  check_job_owner(request.client, job);
+  // Another token with this name, and with other limits, may have submitted it.
+  check_job_permission(request.client, job.request());
 }
 
 HttpResponse cancel_job(LeaderState& state, const HttpRequest& request) {
@@ -182,7 +184,7 @@ std::vector<Route> create_job_routes(LeaderState& state) {
           {"POST", "/v1/plan", [&](const HttpRequest& request) {
              const auto job = parse_json<pb::JobRequest>(request.body);
              if (!job.has_sort()) throw InvalidInputError("only a sort can be planned: the request has no field sort");
-             check_input_permission(request.client, job);
+             check_plan_permission(request.client, job);
              return respond(state, &Coordinator::predict_sort, job.sort());
            }}};
 }
@@ -202,7 +204,6 @@ HttpResponse remove_dataset(LeaderState& state, const HttpRequest& request) {
 
 HttpResponse expire_datasets(LeaderState& state, const net::ClientIdentity& client, const pb::ExpireRequest& request,
                              net::AuditRecord& audit) {
-  audit.add_field("request", format_json(request));
   if (request.older_than_seconds() < 0 || (request.older_than_seconds() == 0 && request.keep_count() == 0)) {
     throw InvalidInputError("older_than_seconds={} and keep_count={}: at least one must be positive, and none negative",
                             request.older_than_seconds(), request.keep_count());
@@ -227,6 +228,15 @@ HttpResponse list_datasets(LeaderState& state, const HttpRequest& request) {
   return {format_json(readable)};
 }
 
+// A dataset that the client may not read is listed with default values, so that `get` does not overwrite its file.
+HttpResponse find_importing_datasets(LeaderState& state, const HttpRequest& request) {
+  pb::DatasetList list = state.call(&Coordinator::find_importing_datasets, parse_json<pb::ImportedFile>(request.body));
+  for (pb::DatasetStatus& dataset : *list.mutable_datasets()) {
+    if (!request.client.limits.permits_name(net::Access::kRead, dataset.name())) dataset.Clear();
+  }
+  return {format_json(list)};
+}
+
 std::vector<Route> create_dataset_routes(LeaderState& state) {
   return {
       {"GET",
@@ -245,9 +255,7 @@ std::vector<Route> create_dataset_routes(LeaderState& state) {
        [&](const HttpRequest& request) { return remove_dataset(state, request); },
        {"dataset_id", "request_id"}},
       {"POST", "/v1/imported-files/lookup",
-       [&](const HttpRequest& request) {
-         return respond(state, &Coordinator::find_importing_datasets, parse_json<pb::ImportedFile>(request.body));
-       }},
+       [&](const HttpRequest& request) { return find_importing_datasets(state, request); }},
       {"POST", "/v1/expire", [&](const HttpRequest& request) {
          return expire_datasets(state, request.client, parse_json<pb::ExpireRequest>(request.body), request.audit);
        }}};
@@ -334,7 +342,7 @@ std::vector<Route> create_api_routes(const ApiContext& context) {
       routes.back().handler = [context, &counter = context.metrics.add_request_counter(route.method, route.path),
                                route](const HttpRequest& request) {
         counter.Increment();
-        return serve_request(route, request, context.state, context.proxy);
+        return serve_request(route, request, context);
       };
     }
   }

@@ -16,6 +16,7 @@ struct ApiContext {
   Metrics& metrics;
   const LeaderProxy& proxy;
   const catalog::CoordinatorRegistry& registry;
+  const catalog::CatalogOptions& catalog;
 };
 
 // Returns the routes of docs/openapi.yaml. A standby forwards those below /v1.

@@ -84,7 +84,7 @@ void run_coordinator(const std::filesystem::path& config_path, const std::stop_t
   LeaderProxy proxy(config.credentials, config.force_tls);
   const catalog::CoordinatorRegistry registry(config.catalog, net::format_address(config.advertised_api_address));
   const HttpServer server(config.api_address, config.credentials, config.force_tls,
-                          create_api_routes({state, metrics, proxy, registry}));
+                          create_api_routes({state, metrics, proxy, registry, config.catalog}));
   const net::Address api_address{config.api_address.host, server.get_port()};
   spdlog::info("coordinator_started listen_address={} api_address={}",
                net::format_address(transport.get_listen_address()), net::format_address(api_address));
@@ -96,7 +96,8 @@ void run_coordinator(const std::filesystem::path& config_path, const std::stop_t
                                  thread_stop);
   });
   catalog::LeaderElection election(config.catalog, get_process_identity(api_address, config.advertised_api_address));
-  while (std::unique_ptr<catalog::Leadership> leadership = wait_for_leadership(election, proxy, config.catalog, transport, stop)) {
+  while (std::unique_ptr<catalog::Leadership> leadership =
+             wait_for_leadership(election, proxy, config.catalog, transport, stop)) {
     run_leader_term(config, *leadership, transport, state, metrics, stop);
     leadership.reset();
     // A standby gets the first attempt, in case the term ended for a reason that is local to this process.

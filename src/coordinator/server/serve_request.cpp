@@ -1,6 +1,9 @@
 #include "coordinator/server/serve_request.h"
 
+#include "catalog/catalog_format.h"
 #include "coordinator/server/access_policy.h"
+#include "coordinator/store/catalog.h"
+#include "net/transport/message.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -19,14 +22,29 @@ void check_revocation(const HttpRequest& request, LeaderState& state, const Lead
   if (status != 200) throw UnavailableError("the leader has answered with status={}", status);
 }
 
-void authorize_request(const Route& route, const RoutePolicy& policy, const HttpRequest& request, LeaderState& state,
-                       const LeaderProxy& proxy) {
+// Throws AuthenticationError for a revoked token, and UnavailableError if etcd does not answer.
+void check_stored_revocation(const net::ClientIdentity& client, const catalog::CatalogOptions& options) {
+  catalog::EtcdClient etcd(options.etcd, Seconds(1));
+  const catalog::CatalogCipher cipher(options.etcd.credentials);
+  net::RevocationTimes revocations;
+  for (const std::string& name : {client.name, std::string(net::kAllClientNames)}) {
+    const auto status = net::parse_message<pb::ClientStatus>(
+        catalog::read_catalog_entry(etcd, cipher, options.prefix, make_catalog_key(kClientPrefix, name)).value_or(""));
+    const bool is_postdated = std::ranges::count(status.postdated_unix_ms(), client.created_unix_ms) > 0;
+    revocations[name] = is_postdated ? client.created_unix_ms : status.revoked_unix_ms();
+  }
+  client.check_not_revoked(revocations);
+}
+
+void authorize_request(const Route& route, const RoutePolicy& policy, const HttpRequest& request,
+                       const ApiContext& context) {
   if (request.client.is_administrator()) return;
   try {
-    check_revocation(request, state, proxy);
+    check_revocation(request, context.state, context.proxy);
   } catch (const UnavailableError&) {
-    // Without a leader, the metrics are only this process's counters, and the alerts need them.
-    if (route.path != "/metrics" || state.is_leader()) throw;
+    // The alerts need this process's metrics, also while a full etcd leaves no leader.
+    if (route.path != "/metrics" || context.state.is_leader()) throw;
+    check_stored_revocation(request.client, context.catalog);
   }
   request.client.require_role(policy.role, policy.action);
   if (!is_dataset_route(route)) return;
@@ -40,17 +58,26 @@ std::string_view get_parameter_field(const Route& route) {
   return route.path.starts_with("/v1/jobs/") ? "job_id" : "name";
 }
 
+void add_body_fields(const RoutePolicy& policy, const HttpRequest& request) {
+  try {
+    if (policy.add_audit_fields != nullptr) policy.add_audit_fields(request.body, request.audit);
+  } catch (const InvalidInputError&) {
+    // The handler reports it, if the client is authorized.
+  }
+}
+
 }  // namespace
 
-HttpResponse serve_request(const Route& route, const HttpRequest& request, LeaderState& state,
-                           const LeaderProxy& proxy) {
+HttpResponse serve_request(const Route& route, const HttpRequest& request, const ApiContext& context) {
   if (!route.requires_token) return route.handler(request);
-  if (is_leader_route(route) && !state.is_leader()) return proxy.forward_request(request);
+  if (is_leader_route(route) && !context.state.is_leader()) return context.proxy.forward_request(request);
   const RoutePolicy policy = get_route_policy(route);
   request.audit = net::AuditRecord(&request.client, request.client_host, policy.action);
   if (!request.path_parameter.empty()) request.audit.add_field(get_parameter_field(route), request.path_parameter);
   try {
-    authorize_request(route, policy, request, state, proxy);
+    add_body_fields(policy, request);
+    authorize_request(route, policy, request, context);
+    if (policy.is_audited && policy.role >= net::ClientRole::kWriter) request.audit.log_attempt();
     HttpResponse response = route.handler(request);
     if (policy.is_audited) request.audit.log_success();
     return response;

@@ -12,6 +12,11 @@ catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries
                                                  std::int64_t unix_ms) {
   if (!entries.empty()) read_catalog_header(entries);
   entries[kCatalogHeaderKey] = make_catalog_header(new_catalog_id).SerializeAsString();
+  for (pb::ClientStatus& client : take_catalog_entries<pb::ClientStatus>(entries, kClientPrefix)) {
+    // The token's creator may have had a fast clock.
+    client.set_revoked_unix_ms(std::max(client.revoked_unix_ms(), client.created_unix_ms()));
+    entries[make_catalog_key(kClientPrefix, client.name())] = client.SerializeAsString();
+  }
   pb::ClientStatus revocation;
   revocation.set_name(net::kAllClientNames);
   revocation.set_revoked_unix_ms(unix_ms);

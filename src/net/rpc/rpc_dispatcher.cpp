@@ -238,6 +238,16 @@ void RpcDispatcher::close_stalled_connections(int max_check_count) {
 
 void RpcDispatcher::set_revocations(RevocationTimes revocations) {
   revocations_ = std::move(revocations);
+  for (const ServedConnection& served : connections_) {
+    const std::shared_ptr<Connection> connection = served.connection.lock();
+    if (!connection || connection->get_client().is_administrator()) continue;
+    try {
+      connection->get_client().check_not_revoked(*revocations_);
+    } catch (const AuthenticationError& error) {
+      AuditRecord(&connection->get_client(), connection->get_peer_name(), "call_worker").log_failure(error);
+      connection->close();
+    }
+  }
   for (const auto& [method_id, call] : std::exchange(waiting_calls_, {})) dispatch(method_id, call);
 }
 

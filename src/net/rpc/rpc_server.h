@@ -69,8 +69,8 @@ class RpcMethod {
   const std::uint32_t method_id_;
 };
 
-// Applies to all later calls, also on open connections. Until it is first called, the calls of named clients wait. Does
-// not block. Thread-safe.
+// Closes the connections of revoked clients, which ends their running calls, and refuses their later calls. Until it is
+// first called, the calls of named clients wait. Does not block. Thread-safe.
 void set_revocations(Transport& transport, RevocationTimes revocations);
 
 // Closes the connection of each caller that, for `max_check_count` calls of this function in a row, has been in the

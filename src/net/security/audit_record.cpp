@@ -14,8 +14,10 @@ AuditRecord::AuditRecord(const ClientIdentity* client, std::string_view host, st
 }
 
 void AuditRecord::add_field(std::string_view name, std::string_view value) {
-  message_ += fmt::format(" {}={}", name, quote_log_value(value));
+  fields_ += fmt::format(" {}={}", name, quote_log_value(value));
 }
+
+void AuditRecord::log_attempt() const { log_at_any_level("audit_attempt" + fields_); }
 
 void AuditRecord::log_success() { log_outcome("ok"); }
 
@@ -27,7 +29,7 @@ void AuditRecord::log_failure(const std::exception& error) {
 void AuditRecord::log_outcome(std::string_view outcome) {
   if (std::exchange(is_logged_, true)) return;
   add_field("outcome", outcome);
-  log_at_any_level(message_);
+  log_at_any_level("audit" + fields_);
 }
 
 bool is_access_denied(const std::exception& error) {

@@ -16,6 +16,9 @@ class AuditRecord {
   // `value` must contain no keys or records.
   void add_field(std::string_view name, std::string_view value);
 
+  // Precedes a change, whose outcome a crash would leave unlogged.
+  void log_attempt() const;
+
   // Only the first call of either logs the event.
   void log_success();
   void log_failure(const std::exception& error);
@@ -23,7 +26,7 @@ class AuditRecord {
  private:
   void log_outcome(std::string_view outcome);
 
-  std::string message_ = "audit";
+  std::string fields_;
   bool is_logged_ = false;
 };
 

@@ -26,8 +26,8 @@ class NamedClient:
         return Invocation(arguments, self.client_config, **popen_options)
 
 
-def list_audit_events(cluster, **expected_fields):
+def list_audit_events(cluster, event="audit", **expected_fields):
     """Returns the events of all processes that have `expected_fields`, in the order of each log."""
     lines = [line for path in cluster.list_logs() for line in path.read_text().splitlines(keepends=True)]
-    events = [json.loads(line) for line in lines if '"event":"audit"' in line and line.endswith("\n")]
-    return [event for event in events if expected_fields.items() <= event.items()]
+    entries = [json.loads(line) for line in lines if f'"event":"{event}"' in line and line.endswith("\n")]
+    return [entry for entry in entries if expected_fields.items() <= entry.items()]
