@@ -67,9 +67,7 @@ pb::ClientStatus ClientTable::stage_revocation(const std::string& name, std::int
   if (caller_unix_ms > unix_ms + kMaxClockSkewMs) {
     throw InvalidInputError("unix_ms={} is more than a day ahead of the leader's unix_ms={}", caller_unix_ms, unix_ms);
   }
-  pb::ClientStatus status = stage_revocation_until(name, std::max(unix_ms, caller_unix_ms));
-  status.clear_postdated_unix_ms();
-  return status;
+  return stage_revocation_until(name, std::max(unix_ms, caller_unix_ms));
 }
 
 pb::ClientStatus ClientTable::stage_revocation_until(const std::string& name, std::int64_t unix_ms) {
@@ -89,7 +87,6 @@ pb::ClientList ClientTable::list_clients() const {
     if (name == net::kAllClientNames) continue;
     if (all != clients_.end())
       status.set_revoked_unix_ms(std::max(status.revoked_unix_ms(), all->second.revoked_unix_ms()));
-    status.clear_postdated_unix_ms();
     *list.add_clients() = status;
   }
   return list;
