@@ -587,6 +587,10 @@ components:
         role: {type: string, description: "Of the newest token that has been used, or empty."}
         created_unix_ms: {type: integer}
         revoked_unix_ms: {type: integer, description: The tokens created until then are revoked.}
+        postdated_unix_ms:
+          description: The creation times of single tokens that are revoked because they were presented before that time.
+          type: array
+          items: {type: integer}
         read_prefixes: {type: array, items: {type: string}}
         write_prefixes: {type: array, items: {type: string}}
         max_priority: {type: integer, description: Absent if the token may use any priority.}

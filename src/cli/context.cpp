@@ -7,6 +7,7 @@
 #include "util/descriptor_limit.h"
 #include "util/error.h"
 #include "util/json.h"
+#include "util/utf8.h"
 
 namespace pipesort::cli {
 
@@ -57,7 +58,7 @@ net::Transport& Context::get_transport() {
 
 void Context::print_result(const std::string& json, const std::string& text) {
   has_printed_result_ = true;
-  std::cout << (json_ ? json + "\n" : text) << std::flush;
+  std::cout << (json_ ? json + "\n" : escape_control_characters(text)) << std::flush;
   if (!std::cout) throw IoError("cannot write to stdout: {}", describe_errno());
 }
 
@@ -66,7 +67,7 @@ void Context::print_result(const google::protobuf::Message& message, const std::
 }
 
 void Context::print_error(int exit_code, const std::string& message) {
-  std::cerr << "pipesort: error: " << message << '\n';
+  std::cerr << "pipesort: error: " << escape_control_characters(message) << '\n';
   print_error_document(exit_code, message);
 }
 

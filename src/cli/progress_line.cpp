@@ -6,6 +6,7 @@
 #include <iostream>
 
 #include "util/units.h"
+#include "util/utf8.h"
 
 namespace pipesort::cli {
 namespace {
@@ -30,9 +31,9 @@ void ProgressLine::show(const std::string& phase, const std::string& details) {
   if (quiet_ || (phase == phase_ && since_last_line_.get_seconds() < interval_seconds)) return;
   phase_ = phase;
   since_last_line_.restart();
-  std::cerr << (is_terminal_
-                    ? fmt::format("{}{}{}: {}{}", kEraseLine, kDisableWrapping, phase, details, kEnableWrapping)
-                    : fmt::format("{}: {}\n", phase, details));
+  const std::string line = escape_control_characters(fmt::format("{}: {}", phase, details));
+  std::cerr << (is_terminal_ ? fmt::format("{}{}{}{}", kEraseLine, kDisableWrapping, line, kEnableWrapping)
+                             : line + "\n");
 }
 
 void ProgressLine::show_transfer(const std::string& phase, std::uint64_t done_bytes, std::uint64_t total_bytes) {
@@ -47,7 +48,7 @@ void ProgressLine::show_transfer(const std::string& phase, std::uint64_t done_by
 }
 
 void ProgressLine::print_notice(const std::string& text) const {
-  if (!quiet_) std::cerr << fmt::format("{}{}\n", is_terminal_ ? kEraseLine : "", text);
+  if (!quiet_) std::cerr << fmt::format("{}{}\n", is_terminal_ ? kEraseLine : "", escape_control_characters(text));
 }
 
 }  // namespace pipesort::cli

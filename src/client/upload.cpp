@@ -323,6 +323,8 @@ bool try_cancel_own_job(ApiClient& api, const pb::JobRequest& request, pb::JobSt
     if (is_job_finished(job) || !is_submitted_with(job, request) || job.is_upload_complete()) return false;
     job = api.cancel_job(job.job_id());
   } catch (const Error& error) {
+    // The token has been revoked, which is also why the upload has failed.
+    if (error.get_code() == ErrorCode::kRefused) throw;
     spdlog::warn("put_not_cancelled job_id={} error={}", quote_log_value(job.job_id()), quote_log_value(error.what()));
   }
   return job.state() == pb::JobStatus::cancelled;

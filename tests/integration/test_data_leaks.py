@@ -14,7 +14,7 @@ from harness.api import Api
 from harness.clients import NamedClient, list_audit_events
 from harness.mounts import mount_cluster, requires_fuse
 from harness.nightly_script import SCRIPT_TIMEOUT_SECONDS, NightlyScript
-from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED, EXIT_UNAVAILABLE
+from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import make_records
 from harness.waiting import wait_until
 
@@ -100,4 +100,8 @@ def test_worker_refuses_a_download_whose_lease_has_expired(start_cluster):
     finally:
         download.process.send_signal(signal.SIGCONT)
         download.wait(expected_exit_code=None)
-    assert download.exit_code == EXIT_UNAVAILABLE and "has expired or been released" in download.stderr
+    denials = list_audit_events(cluster, process="worker-0", client="analyst", outcome="denied")
+    assert denials and all("has expired or been released" in event["error"] for event in denials)
+    # The client reads the rest under a new lease.
+    assert len(list_audit_events(cluster, client="analyst", action="read_dataset")) > 1
+    assert download.exit_code == 0

@@ -41,3 +41,10 @@ def test_deeply_dotted_key_is_invalid_input(tmp_path):
     path = tmp_path / "worker.toml"
     path.write_text("a." * 200_000 + "a = 1\n")
     assert "dot_count=200000" in run_pipesort("worker", "--config", path, expected_exit_code=EXIT_INVALID_INPUT).stderr
+
+
+def test_control_characters_of_a_job_are_escaped(cluster):
+    Api(cluster).call("POST", "/v1/jobs", {"job_id": "escapes", "import": {"name": "raw", "glob": "\x1b[2J\x9b2J"}})
+    runs = [cluster.run(command, "escapes", expected_exit_code=None) for command in ("wait", "status")]
+    text = "".join(run.stdout.decode() + run.stderr for run in runs)
+    assert "[2J" in text and not {"\x1b", "\x9b"} & set(text)

@@ -381,6 +381,14 @@ void Coordinator::admit_client(const net::ClientIdentity& client) {
 pb::ClientStatus Coordinator::revoke_client(const std::string& name, std::int64_t caller_unix_ms) {
   pb::ClientStatus status = state_->cluster.clients.stage_revocation(name, caller_unix_ms);
   state_->term.catalog.commit();
+  std::vector<std::string> upload_ids;
+  for (const auto& [job_id, job] : state_->queue.get_jobs()) {
+    const pb::JobRecord& record = job->get_record();
+    if (record.status().submitted_by() == name && record.status().request().has_put() && !record.has_put_commit()) {
+      upload_ids.push_back(job_id);
+    }
+  }
+  for (const std::string& job_id : upload_ids) cancel_job(job_id);
   return status;
 }
 
