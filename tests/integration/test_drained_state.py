@@ -6,7 +6,14 @@ import pytest
 from harness.disk_images import use_disk_images
 from harness.program import EXIT_FAILED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
-from harness.stored_files import acquire_lease, get_condition, list_data_files, list_locations, wait_for_phase
+from harness.stored_files import (
+    acquire_lease,
+    get_condition,
+    list_data_files,
+    list_locations,
+    wait_for_phase,
+    wait_for_repair_job,
+)
 from harness.waiting import wait_until
 
 RECORDS = make_records(60_000)
@@ -73,8 +80,7 @@ def test_key_index_leaves_the_worker_although_its_first_copy_is_lost(cluster):
     cluster.run("rm", "input")
     cluster.throttle_workers("2MB/s")
     retirement = cluster.spawn("nodes", "retire", "worker-2", "--quiet")
-    (job,) = wait_until(lambda: cluster.run_json("jobs")["jobs"][2:], "the repair is submitted")
-    wait_for_phase(cluster, job["job_id"], "index")
+    wait_for_phase(cluster, wait_for_repair_job(cluster), "index")
     cluster.kill("worker", 0)
     cluster.kill("worker", 1)
     cluster.throttle_workers("1GB/s")

@@ -63,6 +63,10 @@ class JobContext {
   virtual const google::protobuf::RepeatedPtrField<std::string>& get_path_prefixes() const = 0;
   virtual std::map<std::string, std::uint64_t> get_listed_file_counts() const = 0;
   virtual void commit_listed_file_counts(const std::map<std::string, std::uint64_t>& file_counts) = 0;
+  // A scrub commits each dataset that it has checked, so that it need not read it again after a failover or a
+  // preemption.
+  virtual void commit_scrubbed_dataset(std::uint64_t dataset_id) = 0;
+  virtual bool is_dataset_scrubbed(std::uint64_t dataset_id) const = 0;
 
   // The ID under which the job writes its output. Committed before start(); its files are deleted unless it is
   // published.
@@ -91,7 +95,8 @@ class JobContext {
   virtual void record_progress() = 0;
 
   // Commits new replica lists for a pinned dataset, and increments its placement_version. New replicas, and those in
-  // `rewritten_replicas` (worker, file ID), count as good. No copy into this dataset may be in flight.
+  // `rewritten_replicas` (worker, file ID), count as good. Throws Error unless `manifest` has the current
+  // placement_version.
   virtual void update_placement(pb::Manifest manifest,
                                 const std::vector<std::pair<std::string, std::uint64_t>>& rewritten_replicas = {}) = 0;
 

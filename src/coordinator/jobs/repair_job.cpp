@@ -34,7 +34,8 @@ class RepairJob final : public Job {
   void start() override {
     for (ManifestPointer& manifest : context_.pin_all_datasets()) {
       if (!names_.empty() && !names_.contains(manifest->header().name())) continue;
-      datasets_.push_back({.manifest = std::move(manifest), .needs_scrub = should_scrub_});
+      const bool needs_scrub = should_scrub_ && !context_.is_dataset_scrubbed(manifest->header().dataset_id());
+      datasets_.push_back({.manifest = std::move(manifest), .needs_scrub = needs_scrub});
     }
     // The output of a sort that has lost a worker does not wait for its input.
     std::ranges::stable_sort(datasets_, std::greater(),
@@ -86,7 +87,10 @@ class RepairJob final : public Job {
 
   void finish_visit() {
     current_->problem = repair_->get_problem();
-    current_->needs_scrub &= !repair_->is_checked();
+    // A dataset with a problem may list unread replicas on workers that are down.
+    if (current_->problem.empty() && std::exchange(current_->needs_scrub, false)) {
+      context_.commit_scrubbed_dataset(current_->manifest->header().dataset_id());
+    }
     repair_.reset();
     ++finished_visit_count_;
   }

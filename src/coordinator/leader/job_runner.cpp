@@ -379,6 +379,16 @@ ManifestPointer JobRunner::pin_only_dataset(const pb::DatasetHeader& header) {
   return dataset && is_maintained(cluster_, dataset) ? pins_.emplace_back(dataset)->get_manifest() : nullptr;
 }
 
+void JobRunner::commit_scrubbed_dataset(std::uint64_t dataset_id) {
+  record_.add_scrubbed_dataset_ids(dataset_id);
+  stage_record();
+  term_.catalog.commit();
+}
+
+bool JobRunner::is_dataset_scrubbed(std::uint64_t dataset_id) const {
+  return std::ranges::count(record_.scrubbed_dataset_ids(), dataset_id) > 0;
+}
+
 void JobRunner::reserve_space(const SpaceRequirement& requirement) {
   if (std::exchange(is_resumed_put_, false)) return cluster_.space.restore_reservation(get_job_id(), requirement);
   fits_alone_ = SpaceLedger(get_workers()).get_space_factor(get_job_id(), requirement) >= 1;

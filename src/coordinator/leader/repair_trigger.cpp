@@ -47,6 +47,9 @@ void RepairTrigger::check_datasets(bool may_submit) {
   std::map<std::uint64_t, RepairNeed> previous_needs = std::exchange(needs_, {});
   std::vector<DatasetPin> selected_datasets;
   bool is_any_due = false;
+  const bool is_scrubbing = std::ranges::any_of(queue_.get_jobs(), [](const auto& entry) {
+    return entry.second->is_running() && entry.second->get_request().repair().scrub();
+  });
   for (const DatasetPin& dataset : cluster_.datasets.list_all()) {
     const DatasetCondition& condition = dataset->get_recent_condition(cluster_.membership);
     if (!condition.is_repairable && !condition.has_bad_replica) continue;
@@ -54,6 +57,8 @@ void RepairTrigger::check_datasets(bool may_submit) {
     RepairNeed& need = needs_[dataset->get_id()] = previous_needs[dataset->get_id()];
     // One repair shows whether bad replicas that cannot be replaced are really bad.
     if (need.attempt_count > 0 && (!may_submit || !condition.is_repairable)) continue;
+    // Repairs that keep failing must not interrupt a scrub for ever.
+    if (is_scrubbing && need.attempt_count >= kMaxDoublingCount) continue;
     const double since_seconds = need.since_seconds.value_or(now);
     need.since_seconds = since_seconds;
     const bool is_due =

@@ -49,5 +49,13 @@ def set_repair_delay(cluster, repair_delay):
     cluster.restart("coordinator", 0)
 
 
+def wait_for_repair_job(cluster):
+    """Returns the ID of a repair, once one has been submitted."""
+    return wait_until(
+        lambda: [job["job_id"] for job in cluster.run_json("jobs")["jobs"] if job["kind"] == "repair"],
+        "a repair exists",
+    )[0]
+
+
 def wait_for_phase(cluster, job_id, phase):
     cluster.wait_for_status(job_id, lambda status: status["phase"] == phase, f"phase={phase}")

@@ -99,6 +99,10 @@ class FakeJobContext final : public JobContext {
   void commit_listed_file_counts(const std::map<std::string, std::uint64_t>& /*file_counts*/) override {}
   std::vector<ManifestPointer> pin_all_datasets() override { return {get_input("data")}; }
   ManifestPointer pin_only_dataset(const pb::DatasetHeader& /*header*/) override { return get_input("data"); }
+  void commit_scrubbed_dataset(std::uint64_t dataset_id) override { scrubbed_dataset_ids_.insert(dataset_id); }
+  bool is_dataset_scrubbed(std::uint64_t dataset_id) const override {
+    return scrubbed_dataset_ids_.contains(dataset_id);
+  }
   std::uint64_t get_output_dataset_id() const override { return 1; }
   const SpaceLedger& get_space_ledger() const override { return ledger_; }
   void reserve_space(const SpaceRequirement& requirement) override { reservation = requirement; }
@@ -188,6 +192,7 @@ class FakeJobContext final : public JobContext {
   const SpaceLedger ledger_{workers};
   std::uint64_t last_id_ = 0;
   std::map<TaskId, Task> tasks_;
+  std::set<std::uint64_t> scrubbed_dataset_ids_;
 };
 
 // Expects that each file has exactly `replica_count` replicas, all readable and on distinct workers.

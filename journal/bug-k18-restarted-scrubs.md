@@ -1,0 +1,18 @@
+# K18: Each failover restarted a scrub
+
+**Found by.** The chaos test `large_sorts`; see [the check of 0.4.0](independent-check-0.4.0.md).
+
+**Symptom.** A scrub began again with its first dataset after each failover, and jobs queued behind it. The test was
+loosened after nine failures.
+
+**Cause.** A scrub stored no progress.
+
+**Fix.** The job's record lists the datasets that it has checked.
+
+This is a partial fix. The current dataset still starts over, workers without a memory reserve still run one job at a
+time, and a higher priority still starves a lower one. The earlier workload of `large_sorts` was therefore not restored.
+
+**Cost.** Eight bytes in the job's record for each dataset.
+
+**Tests.** `test_new_leader_continues_a_scrub_after_its_finished_datasets` in test_repair_progress.py.
+`test_new_leader_continues_a_scrub_inside_a_dataset` is an expected failure.
