@@ -7,22 +7,24 @@ A reading of the journal, the manual and the code.
 ## How it showed
 
 A worker that returned after a catalog restore, or after 100 further cleanups, kept a removed export with its
-`_SUCCESS`.
+`_SUCCESS`. After 10,000 deletions, it kept the files of older datasets.
 
 ## Cause
 
-The restore erased the ledger, and the ledger dropped its oldest entry.
+The restore erased the ledger, and the ledger and the tombstones dropped their oldest entries.
 
 ## Fix
 
 A restore keeps the cleanups of the jobs that had ended, which is safe because they [name what they
-delete](bug-d-1-deferred-cleanup.md). The ledger drops nothing, and refuses new jobs at 10,000 entries.
+delete](bug-d-1-deferred-cleanup.md). The ledger drops nothing, and refuses new jobs at 10,000 entries. No tombstone is
+dropped while a known worker is down.
 
 ## Cost
 
-The ledger grows while a worker is down. The limit of 10,000 deleted datasets is unchanged.
+The catalog grows while a worker is down. A disk that returns to a live worker is still cleaned only of the last 10,000
+deleted datasets.
 
 ## Tests
 
 `test_export_roots.py`: `test_returning_worker_runs_more_than_100_cleanups`,
-`test_restored_catalog_keeps_the_cleanups_of_ended_jobs`.
+`test_restored_catalog_keeps_the_cleanups_of_ended_jobs`. `TombstoneTest`.

@@ -54,6 +54,18 @@ def test_returning_worker_leaves_an_export_that_was_renamed_into_a_removed_direc
     assert_same_records(cluster.get_bytes("archive"), NEW_RECORDS)
 
 
+def test_returning_worker_finishes_a_removal_that_has_left_no_marker(cluster):
+    cluster.run("export", "data", "night")
+    cluster.kill_workers_and_wait(2)
+    [directory] = list_export_directories(cluster, node_pattern="2")
+    content = directory.rename(cluster.directory / "content")
+    directory.mkdir()
+    content.rename(directory / ".attempt-0000000000000001-0000000000000001")
+    cluster.run("unexport", "night")
+    cluster.start()
+    wait_until(lambda: not directory.exists(), "the staged records are gone")
+
+
 def test_export_whose_removal_is_pending_is_not_imported(cluster):
     """Worker 0 can read the export root of worker 2."""
     cluster.run("export", "data", "night")

@@ -39,6 +39,9 @@ void GarbageCollector::stage_tombstone(std::uint64_t dataset_id, pb::DatasetComm
   });
   tombstones_[dataset_id] = std::move(tombstone);
   tombstone_order_.push_back(dataset_id);
+  // A worker that is down may have missed any of them.
+  const auto is_down = [](const auto& entry) { return !entry.second.is_live; };
+  if (std::ranges::any_of(membership_.get_workers(), is_down)) return;
   for (; tombstone_order_.size() > term_.options.max_tombstone_count; tombstone_order_.pop_front()) {
     term_.catalog.erase(make_catalog_key(kTombstonePrefix, tombstone_order_.front()));
     tombstones_.erase(tombstone_order_.front());

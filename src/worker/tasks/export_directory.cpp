@@ -305,9 +305,13 @@ void ExportDirectory::revoke() const {
 }
 
 void ExportDirectory::remove() const {
-  // The job has completed this directory, and skipped another one of the worker.
+  // The job has completed this directory, but the worker has skipped it or another one.
   const std::optional<pb::ExportMarker> marker = read_marker(path_ / kCompleteMarkerName);
-  if (marker && marker->attempt() == task_->marker().attempt()) return remove_backups();
+  if (marker && marker->attempt() == task_->marker().attempt()) {
+    remove_backups();
+    if (is_claimed()) release();
+    return;
+  }
   const auto remove_export = [this] {
     if (!may_remove()) return;
     for (const std::string& name : list_backup_names()) remove_entry(name);

@@ -18,7 +18,14 @@ constexpr int kMaxSearchDepth = 32;
 
 bool is_selected_export(const fs::path& directory, const pb::ExportTask& task) {
   const std::optional<CurrentMarker> marker = find_current_marker(directory);
-  if (!marker || marker->is_foreign()) return false;
+  // A worker that was lost after it had removed the marker has left records in its staging directory.
+  if (!marker) {
+    return task.step() == pb::ExportTask::remove &&
+           std::ranges::any_of(io::list_names(directory), [&](const std::string& name) {
+             return parse_staging_name(name).value_or(UINT64_MAX) <= task.marker().attempt();
+           });
+  }
+  if (marker->is_foreign()) return false;
   if (!task.has_max_unix_ms()) return true;
   // An interrupted removal has left its own, recent marker.
   if (!marker->is_complete() && marker->content.job_id() == task.marker().job_id()) return true;
