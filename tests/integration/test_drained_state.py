@@ -1,7 +1,5 @@
 """`drained`, and exit code 0 of `nodes retire` and `nodes remove`, mean that the worker's disks can be erased."""
 
-import subprocess
-
 import pytest
 from harness.disk_images import use_disk_images
 from harness.program import EXIT_FAILED, EXIT_REFUSED
@@ -127,9 +125,7 @@ def test_replaced_copy_is_listed_again_if_its_replacement_is_lost(start_cluster)
 def test_retirement_reports_the_copies_on_a_read_only_disk(cluster):
     with use_disk_images(cluster, [cluster.list_disks(0)[1]]) as (image,):
         cluster.put_bytes("data", RECORDS)
-        image.assert_mounted()
-        remount = ["mount", "-o", "remount,ro", image.mount_point]
-        wait_until(lambda: subprocess.run(remount).returncode == 0, "no file is open for writing")
+        image.remount_read_only()
         error = cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_REFUSED).stderr
         assert f"cannot delete its copies in {image.mount_point}" in error
 

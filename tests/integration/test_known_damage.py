@@ -45,6 +45,25 @@ def test_damage_that_get_has_met_outlasts_a_restart_of_all_processes(cluster, da
     assert_same_records(cluster.get_bytes("data"), RECORDS)
 
 
+FORGETS_DAMAGE = pytest.mark.xfail(strict=True, reason="only the memory of the worker and of the leader has the mark")
+
+
+@pytest.mark.parametrize("has_failover", [False, pytest.param(True, marks=FORGETS_DAMAGE)])
+def test_bad_block_on_a_read_only_disk_stays_known(cluster, has_failover):
+    with use_disk_images(cluster, [cluster.list_disks(0)[0]]) as (image,):
+        cluster.put_bytes("data", RECORDS)
+        path = Path(list_locations(cluster)[0][0]["path"])
+        assert image.mount_point in path.parents
+        flip_byte(path, 7)
+        image.remount_read_only()
+        cluster.get_bytes("data")
+        wait_until(lambda: get_condition(cluster) == ("degraded", 0), "the damage is known")
+        cluster.restart("worker", 0)
+        if has_failover:
+            cluster.restart("coordinator", 0)
+        assert get_condition(cluster) == ("degraded", 0)
+
+
 def test_rm_deletes_the_damage_file(cluster):
     cluster.put_bytes("data", RECORDS)
     path = Path(list_locations(cluster)[0][0]["path"])

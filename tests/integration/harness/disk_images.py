@@ -63,6 +63,11 @@ class DiskImage:
             self.thaw_process.communicate(b"\n")
             self.thaw_process = None
 
+    def remount_read_only(self):
+        self.assert_mounted()
+        command = ["mount", "-o", "remount,ro", self.mount_point]
+        wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "no file is open for writing")
+
     def shut_down(self):
         """Discards what is not synced, as a power loss does. Calls then fail with EIO until unmount() and mount()."""
         self.assert_mounted()
