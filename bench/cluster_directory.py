@@ -4,11 +4,46 @@ import json
 import os
 import select
 import signal
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 Document = dict[str, Any]
 EXIT_TIMEOUT_SECONDS = 60
+START_TICKS_FIELD_INDEX = 19
+
+
+def read_process_fields(pid: int) -> list[str]:
+    """Returns the fields of /proc/PID/stat from the third one, the state."""
+    return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+
+
+def read_start_ticks(pid: int) -> int:
+    return int(read_process_fields(pid)[START_TICKS_FIELD_INDEX])
+
+
+def has_same_start(process: Document) -> bool:
+    """Returns False if the process of this entry of cluster.json is gone, even if another has its pid."""
+    try:
+        return bool(read_start_ticks(process["pid"]) == process["start_ticks"])
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+@contextmanager
+def open_pidfd(process: Document) -> Iterator[int]:
+    """Takes an entry of cluster.json. Raises ProcessLookupError if that process is gone."""
+    error = ProcessLookupError(f"the {process['role']} with pid={process['pid']} has exited")
+    if not has_same_start(process):
+        raise error
+    descriptor = os.pidfd_open(process["pid"])
+    try:
+        if not has_same_start(process):
+            raise error
+        yield descriptor
+    finally:
+        os.close(descriptor)
 
 
 class ClusterDirectory:
@@ -27,15 +62,15 @@ class ClusterDirectory:
         return self.list_processes(role)[index]
 
     def send_signal(self, role: str, index: int, signal_number: int) -> None:
-        os.kill(self.get_process(role, index)["pid"], signal_number)
+        with open_pidfd(self.get_process(role, index)) as descriptor:
+            signal.pidfd_send_signal(descriptor, signal_number)
 
     def kill(self, role: str, index: int) -> None:
         """Sends SIGKILL, and waits for the exit."""
-        descriptor = os.pidfd_open(self.get_process(role, index)["pid"])
-        signal.pidfd_send_signal(descriptor, signal.SIGKILL)
-        poller = select.poll()
-        poller.register(descriptor)
-        has_exited = poller.poll(EXIT_TIMEOUT_SECONDS * 1000)
-        os.close(descriptor)
+        with open_pidfd(self.get_process(role, index)) as descriptor:
+            signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+            poller = select.poll()
+            poller.register(descriptor)
+            has_exited = poller.poll(EXIT_TIMEOUT_SECONDS * 1000)
         if not has_exited:
             raise TimeoutError(f"{role} index={index} has not exited within timeout_seconds={EXIT_TIMEOUT_SECONDS}")

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from benchmark_cluster import Document, create_memory_cgroup, join_cgroup, write_disk_emulation, write_link_emulation
+from cluster_directory import read_start_ticks
 from profiles import PROFILES
 
 ETCD_PORT = 2379
@@ -61,7 +62,8 @@ class Host:
                 stderr=log,
                 preexec_fn=None if cgroup is None else partial(join_cgroup, cgroup),
             )
-        self.processes.append({"role": role, "pid": process.pid, "log": log_path})
+        start_ticks = read_start_ticks(process.pid)
+        self.processes.append({"role": role, "pid": process.pid, "start_ticks": start_ticks, "log": log_path})
         return self.processes[-1]
 
     def spawn_service(self, role: str, name: str, config: Document, cgroup: Path | None = None) -> Document:

@@ -11,12 +11,11 @@ import threading
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from cluster_directory import ClusterDirectory
+from cluster_directory import ClusterDirectory, has_same_start, read_process_fields, read_start_ticks
 from harness.program import BINARY, Invocation, assert_no_sanitizer_report, run_pipesort
 from harness.waiting import wait_until
 
 LOG_TAIL_LINE_COUNT = 25
-START_TICKS_FIELD_INDEX = 19
 MEMORY_DIRECTORY = os.environ.get("PIPESORT_TEST_MEMORY_DIRECTORY", "/dev/shm")
 
 
@@ -48,11 +47,6 @@ def format_options(options):
         if value is not True:
             arguments.append(value)
     return arguments
-
-
-def read_process_fields(pid):
-    """Returns the fields of /proc/PID/stat from the third one, the state."""
-    return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
 
 
 def is_stopped(pid):
@@ -169,7 +163,7 @@ class Cluster(ClusterDirectory):
     def pause(self, role, index):
         """Sends SIGSTOP, and waits until it has taken effect. Until then, threads may still serve requests."""
         pid = self.get_process(role, index)["pid"]
-        os.kill(pid, signal.SIGSTOP)
+        self.send_signal(role, index, signal.SIGSTOP)
         wait_until(lambda: is_stopped(pid), f"process {pid} has stopped")
 
     def resume(self, role, index):
@@ -191,15 +185,16 @@ class Cluster(ClusterDirectory):
         with self.process_table_lock:
             path = self.directory / "cluster.json"
             table = json.loads(path.read_text())
-            start_ticks = int(read_process_fields(pid)[START_TICKS_FIELD_INDEX])
+            start_ticks = read_start_ticks(pid)
             table["processes"][table["processes"].index(entry)].update(pid=pid, start_ticks=start_ticks)
             path.with_suffix(".new").write_text(json.dumps(table))
             path.with_suffix(".new").rename(path)
 
     def is_running(self, role, index):
+        process = self.get_process(role, index)
         try:
-            return read_process_fields(self.get_process(role, index)["pid"])[0] != "Z"
-        except FileNotFoundError:
+            return has_same_start(process) and read_process_fields(process["pid"])[0] != "Z"
+        except (FileNotFoundError, ProcessLookupError):
             return False
 
     def configure(self, role, index, **values):
