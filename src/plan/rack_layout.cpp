@@ -29,13 +29,14 @@ RackContents count_nodes(std::span<const NodeLocation> nodes) {
 
 // Divides the failure domains of each rack into two halves, and returns the index of each one's half. A half takes the
 // place of a failure domain, so no choice of rings can give a rack a third column. Returns nothing if that would make
-// the rings narrow, or if the rack of some failure domain is not one known rack.
+// the rings narrow in a cluster with a large rack, or if the rack of some failure domain is not one known rack.
 std::optional<DomainIndexes> halve_racks(std::span<const NodeLocation> nodes) {
   const RackContents racks = count_nodes(nodes);
   if (racks.size() < 2 || racks.contains("")) return std::nullopt;
   DomainIndexes half_indexes;
   std::size_t half_count = 0;
   std::size_t max_half_size = 0;
+  std::size_t max_rack_size = 0;
   for (const auto& [rack, domain_sizes] : racks) {
     std::vector<std::pair<std::string_view, std::size_t>> domains(domain_sizes.begin(), domain_sizes.end());
     std::ranges::stable_sort(domains, std::greater(), [](const auto& domain) { return domain.second; });
@@ -45,8 +46,11 @@ std::optional<DomainIndexes> halve_racks(std::span<const NodeLocation> nodes) {
       if (!half_indexes.emplace(domain, half_count + (half - half_sizes.begin())).second) return std::nullopt;
       max_half_size = std::max(max_half_size, *half += size);
     }
+    max_rack_size = std::max(max_rack_size, half_sizes[0] + half_sizes[1]);
     half_count += std::min(half_sizes.size(), domains.size());
   }
+  // Domains with several nodes can make the halves of small racks unequal, which costs only space.
+  if (max_rack_size * (storage::kMaxRingDomainCount / storage::kMaxParityCount) <= nodes.size()) return half_indexes;
   const std::size_t domain_count = half_indexes.size();
   if (half_count < std::min<std::size_t>(domain_count, storage::kMinWideRingSize) ||
       max_half_size > storage::count_affordable_rings(nodes.size(), domain_count)) {

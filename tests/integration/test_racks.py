@@ -230,6 +230,19 @@ def test_small_datasets_survive_a_rack_without_a_repair(start_cluster, memory):
     assert cluster.run_json("jobs", "--kind", "repair")["jobs"] == []
 
 
+def test_parity_survives_a_rack_although_the_workers_of_one_share_a_host(start_cluster):
+    cluster = start_racks(start_cluster, nodes=24)
+    cluster.stop()
+    for index in range(0, 24, RACK_COUNT):
+        cluster.configure("worker", index, failure_domain="host-0")
+    cluster.start()
+    cluster.put_bytes("input", RECORDS)
+    cluster.run("sort", "input", "output")
+    assert survives_rack_loss(cluster, "output")
+    destroy_rack(cluster)
+    assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
+
+
 def test_replicas_lie_in_two_racks(start_cluster):
     cluster = start_racks(start_cluster, nodes=6, racks=2)
     cluster.put_bytes("input", RECORDS)

@@ -3,16 +3,13 @@
 With that release as PIPESORT_BINARY, `PYTHONPATH=bench python3 tests/integration/test_upgrade.py` writes the archive.
 """
 
-import random
-import re
-import shutil
-import tarfile
 import tempfile
 from pathlib import Path
 
 import pytest
+from harness.archives import use_archived_cluster, write_cluster_archive
 from harness.cluster import Cluster
-from harness.program import EXIT_REFUSED, run_pipesort
+from harness.program import EXIT_REFUSED
 from harness.records import assert_same_records, compute_checksum, sort_records
 
 ARCHIVE_PATH = Path(__file__).parent / "data" / "cluster-0.2.0.tar.xz"
@@ -32,29 +29,13 @@ def write_archive():
     cluster.run("generate", "removed", "--records", 10)
     cluster.run("rm", "removed")
     cluster.run("calibrate")
-    cluster.stop()
-    shutil.rmtree(cluster.directory / "credentials")
-    for path in cluster.list_logs():
-        path.unlink()
-    with tarfile.open(ARCHIVE_PATH, "w:xz", preset=9) as archive:
-        archive.add(cluster.directory, ".")
-    shutil.rmtree(cluster.directory)
+    write_cluster_archive(cluster, ARCHIVE_PATH)
 
 
 @pytest.fixture
 def cluster(tmp_path):
-    """The archived cluster, with new credentials, and on another loopback address so that test runs can overlap."""
-    with tarfile.open(ARCHIVE_PATH) as archive:
-        archive.extractall(tmp_path)
-    host = "127.{}.{}.{}".format(*(random.SystemRandom().randint(1, 254) for _ in range(3)))
-    for path in [*tmp_path.glob("*.toml"), *tmp_path.glob("*/*.toml"), *tmp_path.glob("*/*.yaml")]:
-        path.write_text(re.sub(r"\b127\.\d+\.\d+\.\d+", host, path.read_text()))
-    run_pipesort("credentials", "create", "--directory", tmp_path / "credentials", "--host", host)
-    cluster = Cluster(tmp_path)
-    try:
+    with use_archived_cluster(ARCHIVE_PATH, tmp_path) as cluster:
         yield cluster.start()
-    finally:
-        cluster.destroy()
 
 
 def assert_datasets_are_whole(cluster):

@@ -129,6 +129,10 @@ DatasetCondition compute_condition(const storage::ParityIndex& index, const Work
   add_draining_parity(manifest, presence, condition);
   add_key_index_condition(manifest, presence, condition.health == pb::DatasetStatus::healthy && domain_count > 0,
                           condition);
+  if (std::ranges::any_of(manifest.partitions(), &pb::Partition::is_corrupt)) {
+    condition.health = pb::DatasetStatus::unavailable;
+    condition.tolerance = -1;
+  }
   return condition;
 }
 

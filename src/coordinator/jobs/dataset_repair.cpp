@@ -34,7 +34,7 @@ double DatasetRepair::get_progress() const {
 
 void DatasetRepair::start_next_step() {
   if (start_confirmation() || start_scrub() || start_shared_readers() || start_copies() || start_encoding() ||
-      start_parity_scrub())
+      start_parity_scrub() || start_record_scrub())
     return;
   if (pb::Manifest manifest = *manifest_; remove_superseded_replicas(manifest) > 0)
     commit_manifest(std::move(manifest));
@@ -268,6 +268,29 @@ void DatasetRepair::apply_parity_scrub(const TaskOutcomes& outcomes) {
   commit_manifest(std::move(manifest));
 }
 
+bool DatasetRepair::start_record_scrub() {
+  if (!should_scrub_) return false;
+  TaskSpecs specs = record_scrub_.plan_scans(manifest_, context_.get_workers());
+  if (specs.empty()) return false;
+  if (record_scrub_count_ == kMaxAttemptCount) {
+    check_failure_ = fmt::format("worker {} has not read its partitions in attempt_count={}", specs.begin()->first,
+                                 record_scrub_count_);
+    return false;
+  }
+  ++record_scrub_count_;
+  const pb::DatasetHeader& header = manifest_->header();
+  run_step("check", std::move(specs), header.tally().record_count() * header.record_size(),
+           [this](const TaskOutcomes& outcomes) {
+             if (!describe_first_failure(outcomes).empty()) is_confirmation_due_ = is_encoding_due_ = true;
+             if (pb::Manifest manifest = *manifest_; record_scrub_.apply_scans(manifest, outcomes)) {
+               commit_manifest(std::move(manifest));
+               if (const std::string text = describe_corrupt_partitions(*manifest_); !text.empty())
+                 context_.add_event("corruption_found", text);
+             }
+           });
+  return true;
+}
+
 std::size_t DatasetRepair::remove_superseded_replicas(pb::Manifest& manifest) const {
   const WorkerMap& workers = context_.get_workers();
   const ReplicationTarget target = get_replication_target(manifest.header(), workers);
@@ -323,6 +346,7 @@ void DatasetRepair::remove_draining_key_indexes() {
 }
 
 std::string DatasetRepair::describe_remaining_damage() const {
+  if (std::string description = describe_corrupt_partitions(*manifest_); !description.empty()) return description;
   const pb::DatasetHeader& header = manifest_->header();
   const storage::ParityIndex index(manifest_);
   const WorkerMap& workers = context_.get_workers();

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/jobs/record_scrub.h"
 #include "coordinator/protection/parity_encoding.h"
 #include "storage/parity/index.h"
 
@@ -42,6 +43,7 @@ class DatasetRepair {
   bool start_copies();
   bool start_encoding();
   bool start_parity_scrub();
+  bool start_record_scrub();
   bool start_key_indexes();
 
   // Runs `specs`, and continues with finish_step().
@@ -68,6 +70,7 @@ class DatasetRepair {
   const bool should_scrub_;
   TaskGroup tasks_;
   ParityEncoding encoding_;
+  RecordScrub record_scrub_;
   std::function<void()> on_done_;
   bool is_finished_ = false;
 
@@ -81,6 +84,7 @@ class DatasetRepair {
   int copy_count_ = 0;
   int encoding_count_ = 0;
   int parity_scrub_count_ = 0;
+  int record_scrub_count_ = 0;
   int key_index_count_ = 0;
   // The replicas that this repair has read or written.
   std::set<ReplicaId> scrubbed_replicas_;

@@ -165,7 +165,7 @@ void ParityEncoding::start(pb::Manifest manifest, int required_tolerance, DrainP
   on_done_ = std::move(on_done);
   other_space_ = std::move(other_space);
   attempt_count_ = 0;
-  avoided_workers_ = add_slow_workers(context_.get_workers(), {});
+  avoided_workers_ = add_slow_workers(context_.get_workers(), initially_avoided_workers_);
   last_failure_ = "no accumulator has accepted some units";
   start_attempt();
 }
@@ -221,8 +221,9 @@ void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_spec
     *open_specs[member.worker()].mutable_open_parity()->mutable_plan() = plan;
   }
 
-  const auto handle_finish = [this](const TaskOutcomes& outcomes) {
+  const auto handle_finish = [this, plan](const TaskOutcomes& outcomes) {
     record_failures(outcomes, /*are_accumulators=*/true);
+    avoid_failed_accumulators(plan, outcomes);
     const int previous_count = result_.manifest.parity_groups_size();
     add_parity_groups(outcomes, *result_.manifest.mutable_parity_groups());
     const int group_count = result_.manifest.parity_groups_size() - previous_count;
@@ -253,14 +254,40 @@ void ParityEncoding::record_failures(const TaskOutcomes& outcomes, bool are_accu
   if (std::string failure = describe_first_failure(outcomes); !failure.empty()) last_failure_ = std::move(failure);
   for (const ReplicaFailure& failure : list_replica_failures(outcomes)) last_failure_ = failure.message;
   for (const auto& [worker, outcome] : outcomes) {
-    const auto& groups = outcome.report.dataset_result().parity_groups();
-    // The second file is on a partner. A faulty partner is avoided after the first attempt, so a later failure of that
-    // file suggests a broken link.
-    const bool has_failed_file = std::ranges::any_of(groups, [this](const pb::ParityGroup& group) {
-      return group.files(0).replicas().empty() || (attempt_count_ > 1 && group.files().rbegin()->replicas().empty());
-    });
-    if (are_accumulators && (has_failed_file || !outcome.has_succeeded())) avoided_workers_.insert(worker);
+    if (are_accumulators && !outcome.has_succeeded()) avoided_workers_.insert(worker);
   }
+}
+
+// The second file of a group is on the accumulator's partner. If that file has failed, a partner that has stored no
+// other file either is at fault. Otherwise a repeated failure suggests a broken link.
+void ParityEncoding::avoid_failed_accumulators(const pb::ParityPlan& plan, const TaskOutcomes& outcomes) {
+  std::set<std::string> holders;
+  std::set<std::string> workers_with_failed_partner;
+  for (const auto& [worker, outcome] : outcomes) {
+    for (const pb::ParityGroup& group : outcome.report.dataset_result().parity_groups()) {
+      if (group.files(0).replicas().empty()) avoided_workers_.insert(worker);
+      if (group.files().rbegin()->replicas().empty()) workers_with_failed_partner.insert(worker);
+      for (const pb::DataFile& file : group.files()) {
+        if (!file.replicas().empty()) holders.insert(file.replicas(0).worker());
+      }
+    }
+  }
+  if (workers_with_failed_partner.empty()) return;
+  std::set<std::string> unexplained_workers = workers_with_failed_partner;
+  for (std::uint32_t layout_index = 0; layout_index < plan.layout_count(); ++layout_index) {
+    const storage::ParityTopology topology(plan, layout_index);
+    for (int index = 0; index < plan.members_size(); ++index) {
+      if (!workers_with_failed_partner.contains(plan.members(index).worker())) continue;
+      const std::optional<std::uint32_t> partner_index =
+          topology.get_role(index).value_or(storage::AccumulatorRole()).partner_index;
+      if (!partner_index) continue;
+      const std::string& partner = plan.members(static_cast<int>(*partner_index)).worker();
+      if (holders.contains(partner)) continue;
+      avoided_workers_.insert(partner);
+      unexplained_workers.erase(plan.members(index).worker());
+    }
+  }
+  if (attempt_count_ > 1) avoided_workers_.merge(unexplained_workers);
 }
 
 void ParityEncoding::finish(const std::string& failure) {

@@ -42,6 +42,9 @@ class ParityEncoding {
   // Makes start() run `producer` instead of reading stored files, in at most one attempt.
   void set_producer(Producer producer) { producer_ = std::move(producer); }
 
+  // These workers store parity only if the others are too few.
+  void avoid_workers(std::set<std::string> workers) { initially_avoided_workers_ = std::move(workers); }
+
   // `manifest` needs dataset_id and record_size, and gets parity_unit_record_count if that is zero. `on_done` may
   // destroy this object or call start() again, and is called from inside start() if no task is needed. The job's
   // reservation becomes `other_space` plus that of the parity.
@@ -55,6 +58,7 @@ class ParityEncoding {
   void start_attempt();
   void run_attempt(const pb::ParityPlan& plan, TaskSpecs send_specs);
   void record_failures(const TaskOutcomes& outcomes, bool are_accumulators);
+  void avoid_failed_accumulators(const pb::ParityPlan& plan, const TaskOutcomes& outcomes);
   void finish(const std::string& failure);
 
   JobContext& context_;
@@ -68,7 +72,8 @@ class ParityEncoding {
   Callback on_done_;
   SpaceRequirement other_space_;
   int attempt_count_ = 0;
-  // Accumulators whose task or disk has failed.
+  std::set<std::string> initially_avoided_workers_;
+  // Those, and the accumulators whose task, disk or links have failed.
   std::set<std::string> avoided_workers_;
   std::string last_failure_;
   std::uint64_t byte_count_ = 0;

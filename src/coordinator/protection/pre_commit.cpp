@@ -54,18 +54,32 @@ bool survives_rack_loss(ManifestPointer manifest, const WorkerMap& workers) {
              .get_dataset_tolerance() > 0;
 }
 
+bool has_file_in_one_rack(const pb::Manifest& manifest, const WorkerMap& workers) {
+  const ReplicationTarget target = get_replication_target(manifest.header(), workers);
+  return target.crosses_racks && std::ranges::any_of(list_files(manifest), [&](const pb::DataFile* file) {
+           return target.lacks_rack(get_replica_spread(*file, workers, DrainPolicy::kKeep));
+         });
+}
+
 // Returns whether `manifest` does not survive the loss of a rack, but could once the workers that are down return.
 bool lacks_rack_protection(const pb::Manifest& manifest, const WorkerMap& workers) {
   std::vector<const WorkerInfo*> staying_workers;
   for (const auto& [name, worker] : workers) {
     if (!worker.is_draining) staying_workers.push_back(&worker);
   }
-  return manifest.header().parity_count() > 0 &&
-         (can_parity_survive_rack_loss(workers) || plan::can_spread_over_racks(list_locations(staying_workers))) &&
-         !survives_rack_loss(borrow_manifest(manifest), workers);
+  const bool is_possible =
+      manifest.header().parity_count() > 0
+          ? can_parity_survive_rack_loss(workers) || plan::can_spread_over_racks(list_locations(staying_workers))
+          : has_file_in_one_rack(manifest, workers);
+  return is_possible && !survives_rack_loss(borrow_manifest(manifest), workers);
 }
 
 }  // namespace
+
+void PreCommit::enable_eviction(std::set<std::string> evicted_workers) {
+  encoding_.avoid_workers(evicted_workers);
+  evicted_workers_ = std::move(evicted_workers);
+}
 
 void PreCommit::start(pb::Manifest manifest, Callback on_done) {
   result_ = {.manifest = std::move(manifest)};
@@ -175,7 +189,7 @@ void PreCommit::handle_confirmations(const TaskOutcomes& outcomes) {
       if (failure.empty()) failure = fmt::format("worker {} restarted before the commit", replica.worker());
     }
   }
-  if (find_lost_files()) return finish();
+  if (find_lost_files() || (failure.empty() && find_isolated_workers())) return finish();
   if (failure.empty()) failure = check_protection();
   if (failure.empty()) return finish();
   retries_.record_failure(failure);
@@ -233,13 +247,46 @@ void PreCommit::give_up_rebuilding(const std::string& reason) {
   finish();
 }
 
+// Each attempt has used other peers. If the files of only a few holders still lack protection, these are at fault.
+bool PreCommit::find_isolated_workers() {
+  const std::string& cause = has_parity() ? encoding_failure_ : copy_failure_;
+  if (!evicted_workers_ || cause.empty() || is_encoding_out_of_space_) return false;
+  const WorkerMap& workers = context_.get_workers();
+  const storage::ParityIndex index(borrow_manifest(result_.manifest));
+  const Protection protection(index, workers);
+  const int tolerance = protection.get_dataset_tolerance();
+  const auto domain_count = static_cast<int>(count_writable_failure_domains(workers));
+  if (tolerance >= std::min(get_requested_tolerance(result_.manifest.header()), domain_count - 1)) return false;
+  std::set<std::string> holders;
+  std::set<std::string> domains;
+  std::vector<std::uint64_t> file_ids;
+  for (const pb::Partition& partition : result_.manifest.partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      if (protection.get_file_tolerance(file) > tolerance) continue;
+      file_ids.push_back(file.id());
+      for (const pb::Replica& replica : file.replicas()) {
+        if (evicted_workers_->contains(replica.worker())) return false;
+        holders.insert(replica.worker());
+        domains.insert(workers.at(replica.worker()).failure_domain);
+      }
+    }
+  }
+  const auto other_domain_count = domain_count - std::ssize(domains);
+  if (other_domain_count <= std::ssize(domains) || other_domain_count - 1 <= tolerance) return false;
+  result_.loss_description = fmt::format("file_count={} of workers [{}] could not be protected: {}", file_ids.size(),
+                                         fmt::join(holders, ", "), cause);
+  result_.lost_file_ids = std::move(file_ids);
+  result_.isolated_workers = std::move(holders);
+  return true;
+}
+
 std::string PreCommit::check_protection() {
   const WorkerMap& workers = context_.get_workers();
   const pb::DatasetHeader& header = result_.manifest.header();
   const ManifestPointer replaced = context_.find_replaced_dataset();
+  lacks_rack_protection_ = lacks_rack_protection(result_.manifest, workers);
   if (!has_parity() && !replaced) return {};
   tolerance_ = get_tolerance(borrow_manifest(result_.manifest), workers);
-  lacks_rack_protection_ = lacks_rack_protection(result_.manifest, workers);
   if (tolerance_ >= get_requested_tolerance(header) && !lacks_rack_protection_) return {};
 
   std::string failure;

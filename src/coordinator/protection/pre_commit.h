@@ -21,6 +21,8 @@ struct PreCommitResult {
   std::vector<std::uint64_t> lost_file_ids;
   // Names the first lost file, its holders and the cause.
   std::string loss_description;
+  // The lost files are on these live workers, which could not send them to others.
+  std::set<std::string> isolated_workers;
 };
 
 // The step before every commit. It copies the files that have too few usable replicas. With parity it rebuilds the data
@@ -36,6 +38,10 @@ class PreCommit {
   using Callback = std::function<void(PreCommitResult)>;
 
   explicit PreCommit(JobContext& context) : context_(context), tasks_(context), encoding_(context), retries_(context) {}
+
+  // For a job that can write lost files again on other workers. Files then also count as lost if their holder cannot
+  // get them protected, unless it is one of the `evicted_workers` already. Those get no parity if others can take it.
+  void enable_eviction(std::set<std::string> evicted_workers);
 
   // `manifest` is the job's output, with record_size and replica_count set. `on_done` may destroy this object or call
   // start() again, and is called from inside start() if no task is needed. Repeated failures are thrown as an Error.
@@ -60,6 +66,8 @@ class PreCommit {
   bool find_lost_files();
   // Ends with all data files that have no replica as lost.
   void give_up_rebuilding(const std::string& reason);
+  // Sets the isolated workers and the lost files of the result, and returns whether there are any.
+  bool find_isolated_workers();
   // Returns why the manifest may not be published yet, or an empty string.
   std::string check_protection();
   bool can_improve_parity() const;
@@ -74,6 +82,8 @@ class PreCommit {
   Callback on_done_;
   std::set<std::string> avoided_workers_;
   DiskIdSet avoided_disks_;
+  // Present after enable_eviction().
+  std::optional<std::set<std::string>> evicted_workers_;
   // Of the holders, when the current confirmation started.
   std::map<std::string, std::uint64_t> incarnations_;
   // Why the latest copies are incomplete, or empty.

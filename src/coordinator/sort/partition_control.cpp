@@ -24,6 +24,7 @@ bool is_group_below(const PartitionControl& control, const std::string& left_key
 }
 
 std::vector<std::string> rank_holders(const pb::Partition& partition) {
+  if (!partition.assigned_worker().empty()) return {partition.assigned_worker()};
   std::vector<std::string> workers;
   std::map<std::string, std::uint64_t> record_counts;
   for (const pb::DataFile& file : partition.files()) {
@@ -94,6 +95,8 @@ void align_with_prescribed_partitions(const PartitionControl& control, pb::Manif
         throw ProofError("proof failed: partition_index={} does not have its prescribed bounds", index);
       }
     }
+    const std::vector<std::string>& workers = control.partitions[index].workers;
+    if (partition.files().empty() && !workers.empty()) partition.set_assigned_worker(workers.front());
     partition.set_lower_key(control.partitions[index].lower_key);
   }
 }
@@ -174,6 +177,17 @@ std::size_t count_displaced_partitions(const pb::SortProgress& progress, const p
       return file.replicas(0).worker() != workers_by_first_key.at(partition.first_key());
     });
   });
+}
+
+std::vector<std::uint64_t> list_scattered_files(const pb::Manifest& manifest) {
+  std::vector<std::uint64_t> file_ids;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    const std::string home_worker = storage::find_home_worker(partition);
+    for (const pb::DataFile& file : partition.files()) {
+      if (std::ranges::count(file.replicas(), home_worker, &pb::Replica::worker) == 0) file_ids.push_back(file.id());
+    }
+  }
+  return file_ids;
 }
 
 void prove_partitions(const PartitionControl& control, pb::Manifest& manifest) {

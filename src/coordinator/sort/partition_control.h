@@ -52,6 +52,9 @@ PartitionAssignment assign_partitions(const PartitionControl& control, const pb:
 // Returns how many partitions of `manifest` have a file whose first replica is not on the worker that has merged them.
 std::size_t count_displaced_partitions(const pb::SortProgress& progress, const pb::Manifest& manifest);
 
+// Returns the IDs of the files that have no replica on the worker with most of their partition.
+std::vector<std::uint64_t> list_scattered_files(const pb::Manifest& manifest);
+
 // Records the constraints in `manifest`, and inserts the prescribed partitions that have no record. Throws ProofError
 // if its partitions violate them. The check shares no key encoding with the choice of the ranges.
 void prove_partitions(const PartitionControl& control, pb::Manifest& manifest);

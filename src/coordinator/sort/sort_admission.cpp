@@ -266,7 +266,6 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
   std::set<std::uint32_t> replica_counts;
   for (const SortInput& input : parameters.inputs) {
     record_count += input.manifest->header().tally().record_count();
-    parameters.replaces_input |= input.manifest->header().name() == request.output();
     replica_counts.insert(std::max(1U, input.manifest->header().replica_count()));
   }
   const std::uint32_t max_replica_count = *replica_counts.rbegin();
@@ -316,10 +315,8 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
     return spread_reservation(get_reservation(candidate), receivers, admission.full_disks);
   };
   const std::vector<plan::NodeLocation> locations = list_locations(receivers);
-  const bool must_cross_racks = parameters.replaces_input && plan::can_spread_over_racks(locations);
   // The groups of small racks are narrow, and take more space.
-  if (const auto local_shape =
-          must_cross_racks ? std::nullopt : plan::choose_rack_local_parity(nodes, locations, shape, scenario);
+  if (const auto local_shape = plan::choose_rack_local_parity(nodes, locations, shape, scenario);
       local_shape && ledger.get_space_factor(job_id, get_requirement(*local_shape)) >= 1) {
     shape = *local_shape;
   }

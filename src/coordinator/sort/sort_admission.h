@@ -25,8 +25,6 @@ struct SortParameters {
   PartitionControl partition_control;
   // For predictions. Only a round can measure it.
   double compression_ratio = 1;
-  // The output takes the name of an input, and so becomes the only copy of its records.
-  bool replaces_input = false;
 };
 
 // Throws InvalidInputError if the inputs do not fit each other or the key, or the request asks for more replicas than

@@ -8,6 +8,7 @@
 
 #include "coordinator/store/catalog.h"
 #include "storage/files/stored_files.h"
+#include "storage/parity/misplaced_units.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -123,6 +124,7 @@ pb::StoredManifest pack_manifest(pb::Manifest manifest) {
     for (pb::ParityColumn& column : *group.mutable_columns()) packer.take_lists(column);
   }
   *packed.mutable_manifest() = std::move(manifest);
+  packed.set_has_checked_unit_indexes(true);
   stored.set_packed_manifest(compress(packed));
   return stored;
 }
@@ -145,6 +147,7 @@ pb::Manifest unpack_manifest(const catalog::CatalogEntries::value_type& entry) {
   for (pb::ParityGroup& group : *manifest.mutable_parity_groups()) {
     for (pb::ParityColumn& column : *group.mutable_columns()) unpacker.restore_lists(column);
   }
+  if (!packed.has_checked_unit_indexes()) storage::erase_misplaced_units(manifest);
   return manifest;
 }
 

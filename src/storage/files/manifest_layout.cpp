@@ -88,7 +88,7 @@ std::string find_home_worker(const pb::Partition& partition) {
     if (!file.replicas().empty()) record_counts[file.replicas(0).worker()] += file.record_count();
   }
   const auto home = std::ranges::max_element(record_counts, {}, [](const auto& entry) { return entry.second; });
-  return home == record_counts.end() ? "" : home->first;
+  return home == record_counts.end() ? partition.assigned_worker() : home->first;
 }
 
 std::vector<Extent> list_extents(const pb::Partition& partition) {

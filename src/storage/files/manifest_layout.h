@@ -43,8 +43,8 @@ std::vector<const pb::DataFile*> list_files(const pb::Manifest& manifest);
 // Returns the sum of the record counts of the partition's files.
 std::uint64_t count_records(const pb::Partition& partition);
 
-// Returns the worker whose first replicas hold most of the partition's records, or an empty name if it has no replica.
-// For the output of a sort, that is the worker that merged it.
+// Returns the worker whose first replicas hold most of the partition's records. For the output of a sort, that is the
+// worker that merged it. Without replicas it is the assigned_worker, which may be empty.
 std::string find_home_worker(const pb::Partition& partition);
 
 // Returns the nonempty extents in order. Throws CorruptionError if the stripes do not tile the files.

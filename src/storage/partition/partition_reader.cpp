@@ -204,6 +204,10 @@ pb::Partition make_single_file_partition(const pb::DataFile& file) {
 PartitionReader::PartitionReader(const StorageContext& context, const Options& options, const pb::Partition& partition,
                                  const WorkerAddresses& addresses, const std::stop_token& stop)
     : state_(std::make_unique<State>()) {
+  if (partition.is_corrupt()) {
+    throw Error(ErrorCode::kFailed, "a scrub has found corrupt records in the partition with file_id={}",
+                format_id(partition.files(0).id()));
+  }
   state_->context = context;
   state_->parity = options.parity;
   for (const pb::DataFile& file : partition.files()) state_->add_file(file, options, addresses);

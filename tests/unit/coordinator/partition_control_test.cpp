@@ -123,6 +123,19 @@ TEST_F(PartitionPlacementTest, LossJustBeforeTheCommitIsReportedAsAMove) {
   }
 }
 
+TEST_F(PartitionPlacementTest, PartitionThatIsRebuiltOnSeveralWorkersIsSortedAgain) {
+  ASSERT_EQ(cluster_.run_job(make_generate_request("large", 20 * kRecordCount, 2)).state(), pb::JobStatus::succeeded);
+  pb::JobRequest request = make_grouped_sort_request("sort", "large", "output");
+  request.mutable_sort()->set_parity(true);
+  get_leader().submit_job(request);
+  cluster_.run_until("the commit has begun", [&] { return get_leader().get_job_status("sort").phase() == "commit"; });
+  cluster_.stop_worker(0);
+  const pb::JobStatus status = cluster_.wait_for_job("sort");
+  ASSERT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
+  EXPECT_EQ(status.recovery_round_count(), 1);
+  EXPECT_EQ(get_counter(status, "partitions_moved"), 0);
+}
+
 TEST(PrescribedPartitionTest, GoesToTheWorkerToWhichItsReferenceIsLocal) {
   const auto reference = std::make_shared<pb::Manifest>(make_manifest({{"a", "z"}}));
   reference->mutable_header()->add_key()->set_length(1);

@@ -8,6 +8,7 @@
 #include "coordinator/sort/unique_keys.h"
 #include "sort/partition/key_range.h"
 #include "storage/parity/codec.h"
+#include "storage/parity/misplaced_units.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -30,13 +31,22 @@ SpaceRequirement limit_to_available_space(SpaceRequirement requirement, const Jo
   return requirement;
 }
 
+std::set<std::string> list_evicted_workers(const pb::SortProgress& progress, const WorkerMap& workers) {
+  std::set<std::string> names;
+  for (const auto& [name, faults] : progress.worker_faults()) {
+    if (workers.contains(name) && workers.at(name).incarnation == faults.evicted_incarnation()) names.insert(name);
+  }
+  return names;
+}
+
 }  // namespace
 
 SortJob::SortJob(const pb::SortRequest& request, ResumableJobContext& context, pb::SortProgress progress)
     : context_(context),
       request_(request),
       parameters_(resolve_parameters(request, context, progress)),
-      progress_(std::move(progress)) {}
+      progress_(std::move(progress)),
+      was_resumed_(progress_.round_count() > 1) {}
 
 void SortJob::start() {
   if (parameters_.shape.record_count == 0) {
@@ -262,14 +272,30 @@ void SortJob::start_commit() {
     manifest.mutable_header()->set_parity_count(storage::kMaxParityCount);
     manifest.mutable_header()->set_parity_unit_record_count(progress_.parity_unit_record_count());
     *manifest.mutable_parity_groups() = progress_.parity_groups();
+    // An earlier release may have run some of the rounds.
+    if (was_resumed_) storage::erase_misplaced_units(manifest);
   }
   context_.reserve_space({});
   pre_commit_ = std::make_unique<PreCommit>(context_);
+  if (parameters_.shape.has_protected_input())
+    pre_commit_->enable_eviction(list_evicted_workers(progress_, context_.get_workers()));
   pre_commit_->start(std::move(manifest), [this](PreCommitResult result) { handle_pre_commit(std::move(result)); });
+}
+
+// The output is complete, so its placement is not worth a wait for input, or the last rounds.
+bool SortJob::can_redo_scattered_partitions() const {
+  return parameters_.partition_control.is_active() && !has_redone_scattered_partitions_ &&
+         progress_.round_count() < context_.get_options().max_round_count / 2 &&
+         !find_unmet_precondition(parameters_, context_.get_workers());
 }
 
 void SortJob::handle_pre_commit(PreCommitResult result) {
   *progress_.mutable_parity_groups() = result.manifest.parity_groups();
+  if (result.lost_file_ids.empty() && can_redo_scattered_partitions()) {
+    result.lost_file_ids = list_scattered_files(result.manifest);
+    result.loss_description = "their files were restored on several workers";
+    has_redone_scattered_partitions_ = true;
+  }
   if (result.lost_file_ids.empty()) {
     const std::size_t moved_count =
         parameters_.partition_control.is_active() ? count_displaced_partitions(progress_, result.manifest) : 0;
@@ -288,6 +314,10 @@ void SortJob::handle_pre_commit(PreCommitResult result) {
       return std::ranges::binary_search(result.lost_file_ids, file.id());
     });
   });
+  for (const std::string& name : result.isolated_workers) {
+    (*progress_.mutable_worker_faults())[name].set_evicted_incarnation(context_.get_workers().at(name).incarnation);
+    context_.add_event("member_evicted", fmt::format("worker {} cannot send its output to other workers", name));
+  }
   progress_.set_last_fault(result.loss_description);
   context_.add_event("finished_ranges_lost", fmt::format("range_count={}: {}", lost_count, result.loss_description));
   pre_commit_.reset();

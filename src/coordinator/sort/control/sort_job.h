@@ -36,16 +36,20 @@ class SortJob final : public Job {
   void prescribe_ranges(pb::RoundPlan& plan);
 
   void start_commit();
+  bool can_redo_scattered_partitions() const;
   void handle_pre_commit(PreCommitResult result);
 
   ResumableJobContext& context_;
   const pb::SortRequest request_;
   SortParameters parameters_;
   pb::SortProgress progress_;
+  // An earlier leader has started a recovery round.
+  const bool was_resumed_;
   // At most one of these two exists.
   std::unique_ptr<RoundController> round_;
   std::unique_ptr<PreCommit> pre_commit_;
   std::uint32_t aborted_round_count_ = 0;
+  bool has_redone_scattered_partitions_ = false;
   std::optional<double> wait_start_seconds_;
   SortForecast forecast_{context_, parameters_, progress_};
   // The result of describe_uneven_input().

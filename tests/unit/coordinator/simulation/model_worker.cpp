@@ -271,6 +271,15 @@ void ModelWorker::run_dataset_task(const pb::DatasetTaskSpec& spec, pb::DatasetT
                             target.write_file(file.disk_index(), spec.dataset_id(), file_id))
         .set_is_source_unavailable(!has_source);
   }
+  for (const pb::Section& section : spec.scan().sections()) {
+    record::Tally tally;
+    for (const pb::DataFile& file : section.content().files()) {
+      if (can_reach_source(spec.dataset_id(), file)) tally += get_file_tally(world_.file_contents.at(file.id()));
+    }
+    pb::SectionResult& section_result = *result.add_sections();
+    section_result.set_index(section.index());
+    *section_result.mutable_tally() = tally.to_message();
+  }
   for (const pb::DataFile& file : spec.confirm().files()) {
     if (!can_read(file.replicas(0).disk_index(), spec.dataset_id(), file.id())) add_result(file.id(), false);
   }

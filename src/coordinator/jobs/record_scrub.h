@@ -1,0 +1,26 @@
+#pragma once
+
+#include <set>
+
+#include "coordinator/tasks/task_group.h"
+
+namespace pipesort::coordinator {
+
+// Compares the records of a sorted dataset with the tallies of its partitions, which stem from the sort's proof. That
+// finds records whose block checksums were computed after the damage.
+class RecordScrub {
+ public:
+  // Returns the scans of the unchecked partitions whose files all have a usable replica.
+  TaskSpecs plan_scans(const ManifestPointer& manifest, const WorkerMap& workers) const;
+
+  // Sets is_corrupt of each partition that `outcomes` cover completely. Returns whether any has changed.
+  bool apply_scans(pb::Manifest& manifest, const TaskOutcomes& outcomes);
+
+ private:
+  std::set<std::uint32_t> checked_partition_indexes_;
+};
+
+// Names the corrupt partitions of a dataset, or returns an empty string.
+std::string describe_corrupt_partitions(const pb::Manifest& manifest);
+
+}  // namespace pipesort::coordinator
