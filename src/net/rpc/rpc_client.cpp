@@ -41,8 +41,12 @@ class RpcClient::Pool {
   // Thread-safe.
   EventLoop& get_loop() const { return context_.loop; }
   std::uint64_t allocate_call_id() { return ++last_call_id_; }
+  void add_posted_call() { ++posted_call_count_; }
+  bool has_posted_call() const { return posted_call_count_ > 0; }
 
+  // Requires an earlier add_posted_call().
   void start_call(const Address& address, Lane lane, OutgoingCall call) {
+    --posted_call_count_;
     if (is_closed_ || call.stop.stop_requested()) return call.callback(make_cancelled_error(), {});
     Sessions& sessions = sessions_[{format_address(address), lane}];
     std::erase_if(sessions, std::mem_fn(&Sessions::value_type::expired));
@@ -71,6 +75,7 @@ class RpcClient::Pool {
 
   ConnectionContext& context_;
   std::atomic<std::uint64_t> last_call_id_ = 0;
+  std::atomic<std::size_t> posted_call_count_ = 0;
   std::map<std::pair<std::string, Lane>, Sessions> sessions_;
   bool is_closed_ = false;
 };
@@ -79,8 +84,11 @@ RpcClient::RpcClient(Transport& transport) : pool_(std::make_shared<Pool>(transp
 
 RpcClient::~RpcClient() {
   pool_->get_loop().run_and_wait([this] { pool_->close(); });
-  // Waits for the calls that the callbacks of the cancelled calls have started.
-  pool_->get_loop().run_and_wait([] {});
+  // Waits for the calls that the callbacks of the cancelled calls have started. A function that the loop posts to
+  // itself can run after one that this thread posts later.
+  for (bool has_posted_call = true; has_posted_call;) {
+    pool_->get_loop().run_and_wait([&] { has_posted_call = pool_->has_posted_call(); });
+  }
 }
 
 void RpcClient::start_call(RpcRequest request, Callback callback, const std::stop_token& stop) {
@@ -95,6 +103,7 @@ void RpcClient::start_call(RpcRequest request, Callback callback, const std::sto
                       .timeout = request.timeout,
                       .callback = callback,
                       .stop = stop};
+    pool_->add_posted_call();
     pool_->get_loop().post([pool = pool_, address = std::move(address), lane, call = std::move(call)]() mutable {
       pool->start_call(address, lane, std::move(call));
     });

@@ -61,6 +61,18 @@ TEST_P(RpcTest, ServerLearnsThatTheCallerHasCancelledItsOnlyCall) {
   EXPECT_FALSE(sleep_unless_stopped(60s, call->get_disconnection_token()));
 }
 
+TEST_P(RpcTest, DestructorWaitsForTheCallsThatCallbacksRepeat) {
+  auto closing_client = std::make_unique<RpcClient>(*client_transport);
+  std::atomic<int> remaining_count = 10'000;
+  const RpcClient::Callback repeat_call = [&, &caller = *closing_client](const std::exception_ptr&,
+                                                                         const RpcResponse&) {
+    if (--remaining_count > 0) caller.start_call(make_request(kDeferredMethodId), repeat_call);
+  };
+  closing_client->start_call(make_request(kDeferredMethodId), repeat_call);
+  closing_client.reset();
+  EXPECT_EQ(remaining_count, 0);
+}
+
 TEST_P(RpcTest, CarriesBodyAndPayloadBothWays) {
   for (const std::size_t payload_size : {0, 1, 100, 16384, 65537, 5'000'000}) {
     pb::Error body;
