@@ -9,6 +9,7 @@ import pytest
 
 from harness.clients import NamedClient
 from harness.network import CLIENTS, Network
+from harness.puts import wait_for_phase
 from harness.records import assert_same_records, make_records
 from harness.waiting import wait_until
 
@@ -72,3 +73,41 @@ def test_paused_gets_do_not_take_the_memory_in_turns(start_cluster):
             client.process.send_signal(signal.SIGCONT)
     for client in clients:
         client.wait()
+
+
+@pytest.mark.parametrize("is_stream", [True, False], ids=["during_upload", "during_encoding"])
+def test_put_with_parity_survives_the_loss_of_a_target(start_cluster, tmp_path, is_stream):
+    cluster = start_cluster(nodes=5, disks=1, failure_timeout="3s")
+    records = RECORDS * 2
+    if is_stream:
+        client = cluster.spawn("put", "input", "-", "--parity")
+        client.process.stdin.write(RECORDS)
+        cluster.kill("worker", 0)
+        client.wait(stdin_bytes=RECORDS)
+    else:
+        (tmp_path / "records").write_bytes(records)
+        cluster.throttle_workers("8MB/s")
+        client = cluster.spawn("put", "input", tmp_path / "records", "--parity", "--job-id", "put")
+        wait_for_phase(cluster, "put", "encode")
+        cluster.kill("worker", 0)
+        cluster.throttle_workers("1GB/s")
+        client.wait()
+    assert cluster.list_datasets()["input"]["tolerated_loss_count"] >= 1
+
+    def has_one_copy_of_each_file():
+        names = [path.name for path in cluster.directory.glob("worker-[1-4]/disk-0/data/*/*.dat")]
+        return len(names) == len(set(names))
+
+    wait_until(has_one_copy_of_each_file, "the second replicas are deleted")
+    cluster.kill("worker", 1)
+    assert_same_records(cluster.get_bytes("input"), records)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export does not wait for the only copy of its input")
+def test_export_of_one_copy_waits_for_its_worker_as_a_sort_does(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    cluster.put_bytes("input", RECORDS, "--replicas", 1)
+    cluster.kill_workers_and_wait(1)
+    cluster.run("export", "input", "night", "--job-id", "export", "--detach")
+    cluster.start()
+    cluster.run("wait", "export")

@@ -281,6 +281,10 @@ void DatasetRegistry::stage_corrected_manifest(Dataset& dataset, pb::Manifest ma
 void DatasetRegistry::add_surplus_files(const std::string& worker, const pb::StoredDataset& stored) {
   const DatasetPin dataset = find_by_id(stored.dataset_id());
   if (!dataset) return;
+  // The publication may have deleted files since the previous report.
+  if (const auto entry = surplus_replicas_.find(stored.dataset_id()); entry != surplus_replicas_.end()) {
+    entry->second.mark_suspect({worker, stored.disk_index()});
+  }
   for (const std::uint64_t file_id : stored.file_ids()) {
     surplus_replicas_[stored.dataset_id()].add_file(*dataset, {worker, stored.disk_index()}, file_id,
                                                     SurplusReplicas::FileState::kIntact);

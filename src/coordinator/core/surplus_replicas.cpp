@@ -47,6 +47,11 @@ void SurplusReplicas::add_file(const Dataset& dataset, const DiskId& disk, std::
   file_ids_by_disk_[disk][file_id] = is_discarded ? FileState::kSuspect : state;
 }
 
+void SurplusReplicas::mark_suspect(const DiskId& disk) {
+  if (!file_ids_by_disk_.contains(disk)) return;
+  for (auto& [file_id, state] : file_ids_by_disk_.at(disk)) state = FileState::kSuspect;
+}
+
 void SurplusReplicas::mark_discarded(const DiskId& disk, std::uint64_t file_id) {
   file_ids_by_disk_[disk].erase(file_id);
   discarded_files_[disk].insert(file_id);

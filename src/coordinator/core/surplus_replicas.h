@@ -21,6 +21,8 @@ class SurplusReplicas {
 
   // Records the file if it is surplus on `disk`.
   void add_file(const Dataset& dataset, const DiskId& disk, std::uint64_t file_id, FileState state);
+  // For a new list of the disk's files, of which add_file() then restores the state of those that are still there.
+  void mark_suspect(const DiskId& disk);
   void remove_worker(const std::string& worker);
   bool has_files(const std::string& worker) const;
   bool is_empty() const { return file_ids_by_disk_.empty(); }

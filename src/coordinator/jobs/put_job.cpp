@@ -19,6 +19,11 @@ namespace {
 
 // In one request.
 constexpr int kMaxAllocatedFileCount = 4096;
+// Parity is encoded after the upload. Until then a second replica protects the files, if that leaves ample room for the
+// parity.
+constexpr std::uint32_t kParityUploadReplicaCount = 2;
+constexpr std::uint64_t kFreeBytesPerDuplicatedByte = 6;
+
 // The parity of a larger commit is planned only after the workers have confirmed its files.
 constexpr std::uint64_t kMaxUnconfirmedBytes = 64 * kGiB;
 
@@ -91,8 +96,13 @@ class PutJob final : public Job {
       header_.set_dataset_id(context_.get_output_dataset_id());
       unneeded_workers_ = list_unneeded_workers(context_.get_workers(), header_, request_.expected_bytes());
     }
-    full_disks_ = find_full_disks(context_, header_.replica_count(),
-                                  std::bind_front(&PutJob::plan_expected_space, this), unneeded_workers_);
+    const auto find_disks_without_room = [this] {
+      return find_full_disks(context_, get_upload_replica_count(), std::bind_front(&PutJob::plan_expected_space, this),
+                             unneeded_workers_);
+    };
+    if (request_.parity())
+      max_duplicated_bytes_ = estimate_free_bytes(find_disks_without_room()) / kFreeBytesPerDuplicatedByte;
+    full_disks_ = find_disks_without_room();
     context_.reserve_space(
         plan_expected_space(make_nonempty_placement(context_.get_workers(), unneeded_workers_, full_disks_)));
     context_.set_phase("upload");
@@ -111,7 +121,7 @@ class PutJob final : public Job {
     context_.record_progress();
     validate_allocation(request);
     if (request_.expected_bytes() == 0 && !request.record_counts().empty()) {
-      full_disks_ = find_full_disks(context_, header_.replica_count(), [&](const ReplicaPlacement& placement) {
+      full_disks_ = find_full_disks(context_, get_upload_replica_count(), [&](const ReplicaPlacement& placement) {
         return plan_stream_space(placement, request);
       });
     }
@@ -141,18 +151,14 @@ class PutJob final : public Job {
     storage::merge_skipped_paths(skipped_, request.skipped(), "");
     *header_.mutable_tally() = request.tally();
     header_.set_has_checksum(true);
-    pb::Manifest manifest;
-    *manifest.mutable_header() = header_;
+    *uploaded_.mutable_header() = header_;
     for (const pb::DataFile& file : request.files()) {
       if (file.record_count() == 0) continue;
-      pb::Partition& partition = *manifest.add_partitions();
+      pb::Partition& partition = *uploaded_.add_partitions();
       *partition.add_files() = file;
       partition.mutable_tally()->set_record_count(file.record_count());
     }
-    if (request_.parity() && request.tally().record_count() > kMaxUnconfirmedBytes / request_.record_size()) {
-      return confirm_file_sizes(std::move(manifest));
-    }
-    start_pre_commit(std::move(manifest));
+    request_.parity() ? start_encoding() : start_pre_commit(std::move(uploaded_));
   }
 
   void fill_status(pb::JobStatus& status) const override {
@@ -162,6 +168,47 @@ class PutJob final : public Job {
   }
 
  private:
+  std::uint32_t get_upload_replica_count() const {
+    const bool has_room = std::max(request_.expected_bytes(), allocated_bytes_) < max_duplicated_bytes_;
+    return has_room ? kParityUploadReplicaCount : header_.replica_count();
+  }
+
+  // Files are spread evenly, so the fullest of the disks that get some is the limit.
+  std::uint64_t estimate_free_bytes(const DiskIdSet& full_disks) const {
+    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers(), unneeded_workers_, full_disks);
+    std::vector<std::uint64_t> sizes;
+    for (const PlacementNode& node : placement.get_nodes()) {
+      for (const std::uint32_t index : node.disk_indexes) {
+        sizes.push_back(context_.get_workers().at(node.name).disks[index].available_bytes());
+      }
+    }
+    return std::ranges::min(sizes) * sizes.size();
+  }
+
+  // Uses one replica of each file. The publication deletes the other.
+  void start_encoding() {
+    pb::Manifest manifest = uploaded_;
+    for (pb::Partition& partition : *manifest.mutable_partitions()) {
+      auto& replicas = *partition.mutable_files(0)->mutable_replicas();
+      replicas.DeleteSubrange(1, replicas.size() - 1);
+    }
+    const bool is_large = header_.tally().record_count() > kMaxUnconfirmedBytes / request_.record_size();
+    is_large ? confirm_file_sizes(std::move(manifest)) : start_pre_commit(std::move(manifest));
+  }
+
+  // Returns false if one of the files has no other replica.
+  bool drop_first_replicas(const std::vector<std::uint64_t>& lost_file_ids) {
+    const std::unordered_set<std::uint64_t> file_ids(lost_file_ids.begin(), lost_file_ids.end());
+    std::size_t dropped_count = 0;
+    for (pb::Partition& partition : *uploaded_.mutable_partitions()) {
+      pb::DataFile& file = *partition.mutable_files(0);
+      if (!file_ids.contains(file.id()) || file.replicas_size() == 1) continue;
+      file.mutable_replicas()->DeleteSubrange(0, 1);
+      ++dropped_count;
+    }
+    return dropped_count == file_ids.size();
+  }
+
   // The plan of the parity takes memory in proportion to the files' sizes, for which there is only the client's word.
   void confirm_file_sizes(pb::Manifest manifest) {
     manifest.mutable_header()->set_dataset_id(context_.get_output_dataset_id());
@@ -181,8 +228,12 @@ class PutJob final : public Job {
   }
 
   void start_pre_commit(pb::Manifest manifest) {
-    pre_commit_.start(std::move(manifest),
-                      [this](PreCommitResult result) { publish_or_fail(context_, std::move(result)); });
+    pre_commit_.start(std::move(manifest), [this](PreCommitResult result) {
+      if (request_.parity() && !result.lost_file_ids.empty() && drop_first_replicas(result.lost_file_ids)) {
+        return start_encoding();
+      }
+      publish_or_fail(context_, std::move(result));
+    });
   }
 
   SpaceRequirement plan_expected_space(const ReplicaPlacement& placement) const {
@@ -231,7 +282,7 @@ class PutJob final : public Job {
     const std::size_t disk_count = placement.get_nodes()[node_index].disk_indexes.size();
     const std::uint64_t rank = file_index / node_count;
     const std::uint64_t node_file_index = round_down(rank, disk_count) + (rank + node_index) % disk_count;
-    return make_replicas(placement, placement.place_file(node_index, node_file_index, header_.replica_count()));
+    return make_replicas(placement, placement.place_file(node_index, node_file_index, get_upload_replica_count()));
   }
 
   void validate_allocation(const pb::PutAllocationRequest& request) const {
@@ -240,7 +291,8 @@ class PutJob final : public Job {
                               kMaxAllocatedFileCount);
     }
     // The commit request lists each file and each replica.
-    const std::uint64_t max_file_count = kMaxJsonElementCount / (1 + header_.replica_count());
+    const std::uint64_t max_file_count =
+        kMaxJsonElementCount / (1 + (request_.parity() ? kParityUploadReplicaCount : header_.replica_count()));
     if (file_count_ + request.record_counts_size() > max_file_count) {
       throw InvalidInputError("put exceeds max_file_count={}", max_file_count);
     }
@@ -282,6 +334,10 @@ class PutJob final : public Job {
   DiskIdSet full_disks_;
   UnwrittenSpace unwritten_space_;
   pb::SkippedPaths skipped_;
+  // The committed files, with all of their replicas.
+  pb::Manifest uploaded_;
+  // Zero without parity.
+  std::uint64_t max_duplicated_bytes_ = 0;
   std::uint64_t file_count_ = 0;
   std::uint64_t allocated_bytes_ = 0;
   double last_request_seconds_ = 0;
