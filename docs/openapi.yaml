@@ -484,6 +484,7 @@ components:
         tally: {$ref: "#/components/schemas/Tally"}
         skipped: {$ref: "#/components/schemas/SkippedPaths"}
         source_fingerprint: {$ref: "#/components/schemas/Id"}
+        copied_files: {type: array, items: {$ref: "#/components/schemas/CopiedFile"}}
     DatasetList:
       type: object
       additionalProperties: false
@@ -499,6 +500,15 @@ components:
         parity_groups: {type: array, items: {$ref: "#/components/schemas/ParityGroup"}}
         contained_job_ids: {type: array, items: {type: string}, description: "The requested IDs of the sorts whose records the dataset has."}
         source_files: {type: array, items: {$ref: "#/components/schemas/SourceFiles"}}
+        copied_files: {type: array, items: {$ref: "#/components/schemas/CopiedFile"}}
+    CopiedFile:
+      description: A user's file that a put or an import with parity has copied. Errors name it. Lists are in input order.
+      type: object
+      additionalProperties: false
+      properties:
+        path: {type: string}
+        worker: {type: string, description: "Empty for a put."}
+        record_count: {type: integer, format: int64, minimum: 0}
     SourceFiles:
       description: The files that an import with parity has listed on one disk.
       type: object
@@ -828,6 +838,7 @@ components:
         record_size: {type: integer, minimum: 0}
         tally: {$ref: "#/components/schemas/Tally"}
         has_checksum: {type: boolean, description: "False for imported data, which is registered without being read."}
+        has_listed_checksum: {type: boolean, description: "The tally has the checksum of imported files on a tmpfs."}
         key:
           type: array
           items: {$ref: "#/components/schemas/KeyField"}
@@ -858,6 +869,8 @@ components:
       type: object
       additionalProperties: false
       properties:
+        assigned_worker: {type: string, description: "The worker of a partition without files."}
+        is_corrupt: {type: boolean}
         key_indexes: {type: array, items: {$ref: "#/components/schemas/KeyIndex"}}
         files:
           type: array
@@ -1047,6 +1060,9 @@ components:
           format: int64
           minimum: 0
           description: "Byte offset of the data file's first record in `path`."
+        missing_terminator:
+          $ref: "#/components/schemas/HexBytes"
+          description: "The last bytes of the data file's last record, if `path` lacks them."
     DiskRates:
       description: "Measured rates. Zero means not measured."
       type: object

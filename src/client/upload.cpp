@@ -9,6 +9,7 @@
 #include "client/upload_input.h"
 #include "record/input_reader.h"
 #include "record/sort_key.h"
+#include "storage/copied_files.h"
 #include "storage/file_writer.h"
 #include "storage/input_selection.h"
 #include "storage/peer_protocol.h"
@@ -94,6 +95,15 @@ class Uploader {
     return std::move(files_);
   }
 
+  // Requires a finished upload().
+  storage::CopiedFileList list_copied_files() const {
+    storage::CopiedFileList list;
+    for (std::size_t index = 0; index < input_record_counts_.size(); ++index) {
+      list.add_file(inputs_[index].file.path, /*worker=*/"", input_record_counts_[index]);
+    }
+    return list;
+  }
+
   // New files leave an unreachable worker out, so only a probe can find that it has returned. Thread-safe.
   void probe_omitted_workers() {
     const storage::StorageContext& context = transfer_.get_context();
@@ -130,7 +140,10 @@ class Uploader {
       allocate_files(request, stop);
     }
     std::vector<std::uint64_t> input_offsets{0};
-    for (const record::InputSource& input : inputs_) input_offsets.push_back(input_offsets.back() + input.get_size());
+    for (const record::InputSource& input : inputs_) {
+      input_offsets.push_back(input_offsets.back() + input.get_size());
+      input_record_counts_.push_back(input.file.get_record_count());
+    }
     const auto upload_file = [&](std::size_t file_index, const std::stop_token& stream_stop) {
       const std::uint64_t offset = file_index * file_record_count * layout_.record_size;
       const std::size_t input_index = std::ranges::upper_bound(input_offsets, offset) - input_offsets.begin() - 1;
@@ -163,7 +176,8 @@ class Uploader {
       copy_records(cursor, *pool, remaining_count, *writer, stop);
       start_finish(files_.size() - 1, std::move(writer), stop);
     }
-    validate_counts(listing_, cursor.reader.get_record_counts(), expectation_);
+    input_record_counts_ = cursor.reader.get_record_counts();
+    validate_counts(listing_, input_record_counts_, expectation_);
   }
 
   // Starts the commit of a file, and waits for older ones if too many are unfinished.
@@ -245,6 +259,7 @@ class Uploader {
   const std::vector<record::InputSource>& inputs_;
   const record::InputLayout layout_;
   const storage::InputExpectation expectation_;
+  std::vector<std::uint64_t> input_record_counts_;
   std::uint64_t block_record_count_ = 0;
   // The most files that are written at once.
   std::size_t stream_count_ = 0;
@@ -369,6 +384,7 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
     pb::PutCommitRequest commit = make_commit_request(transfer.get_tally());
     for (pb::DataFile& file : files) *commit.add_files() = std::move(file);
     *commit.mutable_skipped() = listing.skipped;
+    *commit.mutable_copied_files() = uploader.list_copied_files().get_files();
     return commit;
   };
 

@@ -188,7 +188,7 @@ def mount_small_disk():
 
 
 def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_small_disk, cluster, tmp_path):
-    """The sample sees only low keys. The files then get high keys, so one worker receives nearly all records."""
+    """The sample sees only low keys. The files then get their keys back, so one worker receives nearly all records."""
     disk_bytes = 26_000_000
     for index in range(WORKER_COUNT):
         disks = [tmp_path / f"worker-{index}" / f"disk-{disk_index}" for disk_index in range(DISK_COUNT)]
@@ -202,9 +202,11 @@ def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_smal
     sampled_records[:, :3] = 0
     mappings = [
         create_mapped_file(tmp_path / f"import-{index}" / "part", part.tobytes())
-        for index, part in enumerate(numpy.split(sampled_records, WORKER_COUNT))
+        for index, part in enumerate(numpy.split(split_records(records), WORKER_COUNT))
     ]
     cluster.run("import", "input", "--glob", "part")
+    for mapping, part in zip(mappings, numpy.split(sampled_records, WORKER_COUNT)):
+        mapping[:] = part.tobytes()
     cluster.throttle_workers(DISK_BANDWIDTH)
     submit_sort(cluster)
     wait_for_phase(cluster, "exchange")

@@ -6,12 +6,22 @@
 #include "coordinator/jobs/import_layout.h"
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/worker_selection.h"
+#include "record/listed_checksum.h"
+#include "storage/copied_files.h"
 
 namespace pipesort::coordinator {
 namespace {
 
 // Files on fallback targets have no reservation, so such a disk needs room for this multiple of its own files.
 constexpr std::uint64_t kFallbackSpaceFactor = 2;
+
+storage::CopiedFileList list_copied_files(const std::vector<ImportSource>& sources) {
+  storage::CopiedFileList list;
+  for (const ImportSource& source : sources) {
+    list.add_file(source.holders.front().imported().path(), source.holders.front().worker(), source.record_count);
+  }
+  return list;
+}
 
 // Throws Error if no holder is up.
 pb::DataFile describe_range(const SourceRange& range, const std::string& reader, std::size_t record_size,
@@ -228,10 +238,12 @@ void Ingest::continue_copies() {
 void Ingest::commit() {
   header_.set_has_checksum(true);
   pb::Manifest manifest = make_manifest();
+  record::check_listed_checksum(header_, record::Tally::from_message(manifest.header().tally()));
   header_ = manifest.header();
   pre_commit_.start(std::move(manifest), [this](PreCommitResult result) {
     if (result.lost_file_ids.empty()) {
       result.manifest.mutable_source_files()->Swap(&source_files_);
+      *result.manifest.mutable_copied_files() = list_copied_files(sources_).get_files();
       return context_.publish(std::move(result.manifest));
     }
     for (const std::uint64_t file_id : result.lost_file_ids) copies_[indexes_by_file_id_.at(file_id)].tally.reset();

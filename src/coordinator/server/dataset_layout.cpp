@@ -27,16 +27,26 @@ pb::FileLocation locate_replica(std::uint64_t dataset_id, std::uint64_t file_id,
   return location;
 }
 
-pb::FileLayout describe_file(std::uint64_t dataset_id, const pb::DataFile& file, const NodesByName& nodes) {
+std::string find_missing_terminator(const pb::ImportedFile& imported, std::uint64_t record_bytes) {
+  const std::string& terminator = imported.lines().terminator();
+  const std::uint64_t missing_size =
+      subtract_saturating(imported.offset() + record_bytes, imported.size() - imported.lines().trailer_bytes());
+  return terminator.substr(subtract_saturating(terminator.size(), missing_size));
+}
+
+pb::FileLayout describe_file(const pb::DatasetHeader& header, const pb::DataFile& file, const NodesByName& nodes) {
   pb::FileLayout layout;
   layout.set_record_count(file.record_count());
   for (const pb::Replica& replica : file.replicas()) {
-    *layout.add_locations() = locate_replica(dataset_id, file.id(), replica, nodes);
+    pb::FileLocation& location = *layout.add_locations() =
+        locate_replica(header.dataset_id(), file.id(), replica, nodes);
+    location.set_missing_terminator(
+        find_missing_terminator(replica.imported(), file.record_count() * header.record_size()));
   }
   return layout;
 }
 
-pb::PartitionLayout describe_partition(std::uint64_t dataset_id, const pb::Partition& partition,
+pb::PartitionLayout describe_partition(const pb::DatasetHeader& header, const pb::Partition& partition,
                                        const NodesByName& nodes) {
   pb::PartitionLayout layout;
   layout.set_record_count(partition.tally().record_count());
@@ -44,7 +54,7 @@ pb::PartitionLayout describe_partition(std::uint64_t dataset_id, const pb::Parti
   layout.set_last_key(partition.last_key());
   layout.set_stripe_record_count(partition.stripe_record_count());
   *layout.mutable_stripe_file_indexes() = partition.stripe_file_indexes();
-  for (const pb::DataFile& file : partition.files()) *layout.add_files() = describe_file(dataset_id, file, nodes);
+  for (const pb::DataFile& file : partition.files()) *layout.add_files() = describe_file(header, file, nodes);
   return layout;
 }
 
@@ -69,12 +79,12 @@ pb::DatasetLayout describe_layout(const pb::Manifest& manifest, const pb::NodeLi
   layout.set_parity_count(header.parity_count());
   for (const pb::ParityGroup& group : manifest.parity_groups()) {
     for (const pb::DataFile& file : group.files())
-      *layout.add_parity_files() = describe_file(header.dataset_id(), file, nodes_by_name);
+      *layout.add_parity_files() = describe_file(header, file, nodes_by_name);
   }
   std::uint64_t first_ordinal = 0;
   for (const pb::Partition& partition : manifest.partitions()) {
     pb::PartitionLayout& partition_layout = *layout.add_partitions();
-    partition_layout = describe_partition(header.dataset_id(), partition, nodes_by_name);
+    partition_layout = describe_partition(header, partition, nodes_by_name);
     partition_layout.set_first_ordinal(first_ordinal);
     first_ordinal += partition_layout.record_count();
   }

@@ -52,6 +52,14 @@ std::string describe_input_record(std::span<const SortInput> inputs, std::uint64
        inputs = inputs.subspan(1))
     ordinal -= inputs.front().manifest->header().tally().record_count();
   const pb::Manifest& manifest = *inputs.front().manifest;
+  std::uint64_t record_index = ordinal;
+  for (const pb::CopiedFile& file : manifest.copied_files()) {
+    if (record_index < file.record_count()) {
+      return fmt::format("input file {}{}: record_index={}", file.path(),
+                         file.worker().empty() ? "" : " on worker " + file.worker(), record_index);
+    }
+    record_index -= file.record_count();
+  }
   const std::uint32_t record_size = manifest.header().record_size();
   // An import is not striped, and skips the same header in all its files, which it may divide.
   std::uint64_t header_bytes = UINT64_MAX;

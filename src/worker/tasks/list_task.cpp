@@ -11,6 +11,7 @@
 #include "worker/tasks/root_disks.h"
 #include "worker/tasks/root_paths.h"
 #include "worker/tasks/task_run.h"
+#include "worker/tasks/tmpfs_tally.h"
 
 namespace pipesort::worker {
 namespace {
@@ -128,6 +129,17 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
       result.set_has_skipped_roots(true);
     };
   }
+  const std::size_t thread_count = kThreadsPerDisk * run.get_context().disks->get_disk_count();
+  bool has_tally_buffers = false;
+  const auto add_tally = [&](const std::string& path, pb::ListedFile& listed) {
+    if (!task.tallies_tmpfs_files() || !needs_tmpfs_tally(calls, path, listed.file().size())) return;
+    {
+      const MutexLock lock(mutex);
+      if (!std::exchange(has_tally_buffers, true)) reserve_memory(thread_count * get_tally_buffer_size(layout));
+    }
+    const auto report_bytes = [&](std::size_t size) { run.add_processed_bytes(size); };
+    *listed.mutable_tally() = tally_tmpfs_file(calls, path, layout, report_bytes, stop).to_message();
+  };
   const auto serialize_match = [&](int glob_index, const GlobMatch& match,
                                    const std::shared_ptr<ExportRecognizer>& exports) {
     pb::DatasetTaskResult entry;
@@ -140,6 +152,7 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
       return std::string();
     }
     entry.mutable_listed_files(0)->set_glob_index(glob_index);
+    add_tally(match.path, *entry.mutable_listed_files(0));
     std::string bytes = entry.SerializeAsString();
     const MutexLock lock(mutex);
     ++file_count;
@@ -155,8 +168,7 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     const std::vector<GlobMatch> matches = match_glob(task.globs(index), calls, *result.mutable_skipped(), stop,
                                                       reserve_memory, task.path_prefixes(), record_skip);
     // Each thread takes consecutive matches, which lie on one disk.
-    std::vector<std::string> parts(
-        std::min(matches.size(), kThreadsPerDisk * run.get_context().disks->get_disk_count()));
+    std::vector<std::string> parts(std::min(matches.size(), thread_count));
     const auto list_part = [&](std::size_t part, const std::stop_token& thread_stop) {
       const auto exports = std::make_shared<ExportRecognizer>();
       for (std::size_t rank = part * matches.size() / parts.size(); rank < (part + 1) * matches.size() / parts.size();

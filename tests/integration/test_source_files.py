@@ -1,0 +1,90 @@
+"""What a dataset knows about the user's files that it was loaded from."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness.corruption import create_mapped_file
+from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT
+from harness.records import assert_same_records, make_records, sort_records
+
+OLD_RECORDS, NEW_RECORDS = (make_records(300_000, seed=seed) for seed in range(2))
+
+
+@pytest.mark.parametrize("terminator", [b"\n", b"\r\n"])
+@pytest.mark.parametrize("trailer", [b"", b"TRAILER"])
+def test_layout_has_the_terminator_that_a_last_line_lacks(cluster, terminator, trailer):
+    lines = terminator.rjust(100, b"x") * 100
+    cluster.write_import_file(0, 0, "part-0", lines.removesuffix(terminator) + trailer)
+    cluster.write_import_file(0, 0, "part-1", lines + trailer)
+    cluster.run("import", "input", "--glob", "part-*", "--trailer-bytes", len(trailer), "--replicas", 2)
+    files = [file for partition in cluster.run_json("manifest", "input")["partitions"] for file in partition["files"]]
+
+    def read_replica(file, replica_index):
+        location = file["locations"][replica_index]
+        missing_bytes = bytes.fromhex(location.get("missing_terminator", ""))
+        stored_size = 100 * file["record_count"] - len(missing_bytes)
+        return Path(location["path"]).read_bytes()[location["offset"]:][:stored_size] + missing_bytes
+
+    for replica_index in range(2):
+        assert b"".join(read_replica(file, replica_index) for file in files) == 2 * lines
+
+
+@pytest.mark.parametrize("load", ["import"])
+def test_invalid_number_in_a_copy_is_located_in_its_source(cluster, load):
+    numbers = b"%010d" % 42 * 1000
+    contents = [numbers, b"", numbers[:70] + b"00#0000000" + numbers, numbers]
+    paths = [cluster.write_import_file(index // 2, 0, f"feed-{index}", data) for index, data in enumerate(contents)]
+    arguments = {
+        "import": ["import", "input", "--glob", "feed-*", "--parity"],
+        "put": ["put", "input", *paths],
+        "put_with_parity": ["put", "input", *paths, "--parity"],
+        "put_with_stream": ["put", "input", "-", *paths],
+    }
+    cluster.run(*arguments[load], "--record-size", 10, stdin_bytes=numbers)
+    cluster.put_bytes("valid", numbers, "--record-size", 10)
+    sort = cluster.run("sort", "valid", "input", "output", "--key=0:10:zoned", expected_exit_code=EXIT_INVALID_INPUT)
+    assert f"{paths[2]}{' on worker worker-1' if load == 'import' else ''}: record_index=7 " in sort.stderr
+
+
+@pytest.mark.parametrize("command", [["sort", "input", "output"], ["import", "output", "--glob=part", "--parity"]])
+def test_tmpfs_file_that_is_rewritten_through_a_mapping_fails_its_job(start_cluster, command):
+    cluster = start_cluster(nodes=3, disks=1, memory="64MiB")
+    with create_mapped_file(cluster.list_disks(0)[0] / "import" / "part", OLD_RECORDS) as mapping:
+        cluster.run("import", "input", "--glob", "part")
+        cluster.throttle_workers("1MB/s")
+        # A running worker would apply the limit only after its next poll.
+        cluster.stop()
+        cluster.start()
+        cluster.run(*command, "--job-id", "job", "--detach")
+        cluster.wait_for_status("job", lambda status: status["phase"] in ("exchange", "copy"), "it reads the file")
+        mapping[:] = NEW_RECORDS
+    cluster.throttle_workers("1GB/s")
+    assert "has changed" in cluster.run("wait", "job", expected_exit_code=EXIT_FAILED).stderr
+    assert "output" not in cluster.list_datasets()
+
+
+def test_whole_reads_of_a_tmpfs_file_succeed_only_with_the_imported_records(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    with create_mapped_file(cluster.list_disks(0)[0] / "import" / "part", OLD_RECORDS[:10_000]) as mapping:
+        cluster.run("import", "input", "--glob", "part")
+        mapping[5000] ^= 1
+        for name, *arguments in (["get", "-"], ["verify"], ["export", "directory"], ["sort", "output"]):
+            assert "has changed" in cluster.run(name, "input", *arguments, expected_exit_code=EXIT_FAILED).stderr
+        mapping[5000] ^= 1
+    cluster.run("sort", "input", "output")
+    assert_same_records(cluster.get_bytes("output"), sort_records(OLD_RECORDS[:10_000]))
+
+
+@pytest.mark.xfail(strict=True, reason="a job has one checksum for the dataset, but only files on a tmpfs are tallied")
+def test_changed_tmpfs_file_beside_a_file_on_a_disk_fails_the_sort(start_cluster, tmp_path):
+    if subprocess.check_output(["stat", "--file-system", "--format=%T", tmp_path]) == b"tmpfs\n":
+        pytest.skip("needs a temporary directory on a disk")
+    cluster = start_cluster(nodes=2, disks=1)
+    cluster.configure("worker", 1, import_roots=[str(tmp_path)])
+    cluster.restart("worker", 1)
+    (tmp_path / "part").write_bytes(OLD_RECORDS[:10_000])
+    with create_mapped_file(cluster.list_disks(0)[0] / "import" / "part", OLD_RECORDS[:10_000]) as mapping:
+        cluster.run("import", "input", "--glob", "part")
+        mapping[5000] ^= 1
+    cluster.run("sort", "input", "output", expected_exit_code=EXIT_FAILED)
