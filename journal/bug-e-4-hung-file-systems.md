@@ -29,6 +29,9 @@ unsafe, because the kernel may not have pinned the old ones yet.
 **Cost.** Each call costs two thread switches. A worker has one more thread for each disk, up to four more for each busy
 disk, and up to eight for each busy root. Each import root has its own lookup reserve of 320 KiB.
 
+With these threads and the release's larger program, a worker of 64 MiB reached 65.7 MiB in a spilling sort, against 63.8 MiB on
+0.4.1. It now unmaps its code once it has started, and reached at most 63.2 MiB in six runs with three workers each (measured).
+
 **Limits.** A hang can hold the 4 MiB that a sort leaves for transfers until `io_timeout`. A worker does not start while a
 data disk hangs. An absolute glob with a wildcard above the roots lists those directories without a deadline.
 

@@ -1,7 +1,9 @@
 #include "worker/daemon/worker.h"
 
+#include <sys/mman.h>
 #include <unistd.h>
 
+#include <link.h>
 #include <malloc.h>
 
 #include "io/memory_limit.h"
@@ -36,6 +38,22 @@ void check_memory_limit(const WorkerConfig& config) {
                      config.memory_bytes, usable_bytes);
 }
 
+// Much code runs only at the start, but would count as resident for good. The kernel maps the rest again on its next
+// use.
+void release_code_pages() {
+  const auto release_segments = [](dl_phdr_info* object, std::size_t /*size*/, void* /*data*/) {
+    for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader reports addresses as integers.
+      auto* const address = reinterpret_cast<std::byte*>(object->dlpi_addr + segment.p_vaddr);
+      const MutableBytes pages = get_whole_pages({address, segment.p_memsz}, sysconf(_SC_PAGESIZE));
+      madvise(pages.data(), pages.size(), MADV_DONTNEED);
+    }
+    return 0;
+  };
+  dl_iterate_phdr(release_segments, nullptr);
+}
+
 }  // namespace
 
 void run_worker(const std::filesystem::path& config_path, const std::stop_token& stop) {
@@ -53,7 +71,9 @@ void run_worker(const std::filesystem::path& config_path, const std::stop_token&
 
 void serve_worker(const WorkerConfig& config, const std::stop_token& stop) {
   try {
-    WorkerNode(config, create_task, stop).run(stop);
+    WorkerNode node(config, create_task, stop);
+    release_code_pages();
+    node.run(stop);
   } catch (const CancelledError&) {
     if (!stop.stop_requested()) throw;
   }
