@@ -22,4 +22,5 @@ A worker whose disks fail one after another can cost an attempt for each.
 
 ## Tests
 
-`test_import_with_parity.py`: `test_repeated_copies_use_the_other_disks_of_workers_on_which_a_write_has_failed`.
+`ImportJobTest.RepeatedCopiesStayOnTheOtherDisksOfWorkersOnWhichAWriteHasFailed`. It replaces a test on a real cluster,
+which failed on an overloaded machine, where its throttled disks also offloaded files.

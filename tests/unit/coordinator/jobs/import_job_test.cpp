@@ -64,6 +64,31 @@ TEST_F(ImportJobTest, OrdersWorkersNaturallyAndCountsEmptyFiles) {
   EXPECT_FALSE(context_.dataset.header().has_checksum());
 }
 
+TEST_F(ImportJobTest, RepeatedCopiesStayOnTheOtherDisksOfWorkersOnWhichAWriteHasFailed) {
+  for (auto& [name, worker] : context_.workers) {
+    worker.hardware.set_memory_bytes(kGiB);
+    add_file(name, name, 1'000'000, 1);
+  }
+  std::set<std::string> repeating_workers;
+  context_.answer_task = [&](const std::string& worker, const pb::DatasetTaskSpec& spec, pb::TaskReport& report) {
+    if (spec.has_list()) *report.mutable_dataset_result() = listings_[worker];
+    if (spec.has_ingest() && !spec.ingest().has_parity()) repeating_workers.insert(worker);
+    for (const pb::IngestTask::File& file : spec.ingest().files()) {
+      pb::FileResult& result = *report.mutable_dataset_result()->add_files();
+      result.set_file_id(file.file_id());
+      if (worker == "w0" || file.disk_index() > 0) continue;
+      EXPECT_TRUE(repeating_workers.empty());
+      result.set_failure("no space");
+    }
+  };
+  request_.set_parity(true);
+  const std::unique_ptr<Job> job = create_import_job(request_, context_);
+  job->start();
+  while (repeating_workers.empty() && context_.get_pending_task_count() > 0) context_.run_next_task();
+  for (std::size_t count = context_.get_pending_task_count(); count > 0; --count) context_.run_next_task();
+  EXPECT_GE(repeating_workers.size(), context_.workers.size() - 1);
+}
+
 TEST_F(ImportJobTest, RejectsNoMatchWrongCountsAndBadPatterns) {
   expect_error(ErrorCode::kInvalidInput, "matches no file");
   add_file("w0", "a", 3, 1);
