@@ -15,6 +15,7 @@ from harness.program import BINARY
 from harness.waiting import wait_until
 
 MAX_CONNECTION_COUNT = 512
+MAX_HANDSHAKE_COUNT = 256
 
 
 @pytest.mark.parametrize("header_name", ["Range", "rANGE"])
@@ -39,6 +40,17 @@ def test_connections_without_a_token_yield_to_a_client(start_cluster):
             teardown.enter_context(socket.create_connection(api.address.rsplit(":", 1))).sendall(b"GET /healthz")
         # Each of the four groups of connections could stay until the read timeout of 10 s.
         assert api.request("GET", "/v1/nodes", timeout_seconds=30).status == 200
+
+
+@pytest.mark.xfail(strict=True, reason="idle connections hold all handshake slots until handshake_timeout")
+def test_idle_connections_to_a_worker_do_not_delay_a_download(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.run("generate", "input", "--records", 10)
+    address = cluster.get_process("worker", 0)["address"].rsplit(":", 1)
+    with ExitStack() as teardown:
+        for _ in range(3 * MAX_HANDSHAKE_COUNT):
+            teardown.enter_context(socket.create_connection(address))
+        cluster.run("get", "input", "-", timeout_seconds=5)
 
 
 def test_connection_with_a_wrong_token_is_audited(start_cluster):

@@ -7,6 +7,7 @@
 #include "coordinator/server/leader_proxy.h"
 #include "coordinator/server/leader_state.h"
 #include "coordinator/server/metrics.h"
+#include "coordinator/server/response_budget.h"
 
 namespace pipesort::coordinator {
 
@@ -17,6 +18,7 @@ struct ApiContext {
   const LeaderProxy& proxy;
   const catalog::CoordinatorRegistry& registry;
   const catalog::CatalogOptions& catalog;
+  ResponseBudget& response_budget;
 };
 
 // Returns the routes of docs/openapi.yaml. A standby forwards those below /v1.

@@ -40,6 +40,7 @@ int get_http_status(ErrorCode code) {
 void write_response(HttpResponse source, httplib::Response& response) {
   response.status = source.status;
   response.body = std::move(source.body);
+  response.content_provider_resource_releaser_ = [reservation = std::move(source.reservation)](bool /*is_sent*/) {};
   response.set_header("Content-Type", source.content_type);
   if (source.status == 401) response.set_header("WWW-Authenticate", "Bearer");
 }

@@ -59,6 +59,8 @@ struct HttpResponse {
   // With the charset, cpp-httplib does not apply Brotli, which it runs at its slowest setting.
   std::string content_type = "application/json; charset=utf-8";
   int status = 200;
+  // Released when the response has been sent.
+  std::shared_ptr<void> reservation = nullptr;
 };
 
 struct Route {

@@ -81,10 +81,11 @@ void run_coordinator(const std::filesystem::path& config_path, const std::stop_t
       {.credentials = config.credentials, .listen_address = config.listen_address, .force_tls = config.force_tls});
   LeaderState state;
   Metrics metrics;
+  ResponseBudget response_budget;
   LeaderProxy proxy(config.credentials, config.force_tls);
   const catalog::CoordinatorRegistry registry(config.catalog, net::format_address(config.advertised_api_address));
   const HttpServer server(config.api_address, config.credentials, config.force_tls,
-                          create_api_routes({state, metrics, proxy, registry, config.catalog}));
+                          create_api_routes({state, metrics, proxy, registry, config.catalog, response_budget}));
   const net::Address api_address{config.api_address.host, server.get_port()};
   spdlog::info("coordinator_started listen_address={} api_address={}",
                net::format_address(transport.get_listen_address()), net::format_address(api_address));

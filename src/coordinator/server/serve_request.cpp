@@ -58,6 +58,11 @@ std::string_view get_parameter_field(const Route& route) {
   return route.path.starts_with("/v1/jobs/") ? "job_id" : "name";
 }
 
+// A renewal does not wait for the budget, because its lease could expire meanwhile.
+HttpResponse build_response(const Route& route, const ApiContext& context, const std::function<HttpResponse()>& build) {
+  return is_dataset_route(route) && route.method != "DELETE" ? context.response_budget.build_response(build) : build();
+}
+
 void add_body_fields(const RoutePolicy& policy, const HttpRequest& request) {
   try {
     if (policy.add_audit_fields != nullptr) policy.add_audit_fields(request.body, request.audit);
@@ -70,7 +75,9 @@ void add_body_fields(const RoutePolicy& policy, const HttpRequest& request) {
 
 HttpResponse serve_request(const Route& route, const HttpRequest& request, const ApiContext& context) {
   if (!route.requires_token) return route.handler(request);
-  if (is_leader_route(route) && !context.state.is_leader()) return context.proxy.forward_request(request);
+  if (is_leader_route(route) && !context.state.is_leader()) {
+    return build_response(route, context, [&] { return context.proxy.forward_request(request); });
+  }
   const RoutePolicy policy = get_route_policy(route);
   request.audit = net::AuditRecord(&request.client, request.client_host, policy.action);
   if (!request.path_parameter.empty()) request.audit.add_field(get_parameter_field(route), request.path_parameter);
@@ -78,7 +85,7 @@ HttpResponse serve_request(const Route& route, const HttpRequest& request, const
     add_body_fields(policy, request);
     authorize_request(route, policy, request, context);
     if (policy.is_audited && policy.role >= net::ClientRole::kWriter) request.audit.log_attempt();
-    HttpResponse response = route.handler(request);
+    HttpResponse response = build_response(route, context, [&] { return route.handler(request); });
     if (policy.is_audited) request.audit.log_success();
     return response;
   } catch (const std::exception& error) {
