@@ -65,6 +65,7 @@ std::string ControlLink::run_connection(const std::string& address, const std::s
   pb::WorkerMessage outgoing;
   pb::Registration& registration = *outgoing.mutable_registration() = handler_.create_registration();
   for (const auto& entry : leaders_.get_leaders()) *registration.add_known_leaders() = entry.second;
+  *registration.mutable_worker_names() = leaders_.get_worker_names();
   channel->send(outgoing);
   Clock::time_point last_message_time = Clock::now();
   Clock::time_point last_heartbeat_time = last_message_time;
@@ -102,6 +103,7 @@ std::optional<std::string> ControlLink::apply_message(const std::string& address
     return fmt::format("leader_revision={} is below {}", message.leader_revision(),
                        leaders_.get_leaders().at(message.catalog_id()).leader_revision());
   }
+  if (message.has_worker_names()) leaders_.set_worker_names(message.worker_names());
   if (message.failure_timeout_ms() > 0) failure_timeout_ = std::chrono::milliseconds(message.failure_timeout_ms());
   if (!std::exchange(is_registered_, true)) {
     spdlog::info("coordinator_connected address={} leader_revision={}", address, message.leader_revision());

@@ -38,6 +38,8 @@ LeaderStore::LeaderStore(DirectoryLister list_directories) : list_directories_(s
       if (leader.format_version() != kLeaderFileVersion) {
         throw CorruptionError("format_version={}, expected {}", leader.format_version(), kLeaderFileVersion);
       }
+      // A disk that has been away may have an outdated list. The longer one omits fewer workers.
+      if (leader.worker_names().names_size() > worker_names_.names_size()) worker_names_ = leader.worker_names();
       merge_leader(leader.catalog_id(), leader.leader_revision(), leader.catalog_version());
       for (const pb::StoredLeader& other : leader.other_leaders()) {
         merge_leader(other.catalog_id(), other.leader_revision(), other.catalog_version());
@@ -59,11 +61,17 @@ void LeaderStore::merge_leader(std::uint64_t catalog_id, std::int64_t leader_rev
 void LeaderStore::start_write(const fs::path& directory, std::uint64_t catalog_id) {
   pb::StoredLeader leader = leaders_.at(catalog_id);
   leader.set_format_version(kLeaderFileVersion);
+  if (!worker_names_.names().empty()) *leader.mutable_worker_names() = worker_names_;
   for (const auto& [other_id, other] : leaders_) {
     if (other_id != catalog_id) *leader.add_other_leaders() = other;
   }
   std::future<void>& write = writes_[directory];
   write = std::async(std::launch::async, write_leader, directory / kFileName, std::move(leader), std::move(write));
+}
+
+void LeaderStore::set_worker_names(const pb::WorkerNames& names) {
+  if (std::exchange(worker_names_, names).SerializeAsString() == names.SerializeAsString()) return;
+  for (fs::path& directory : list_directories_()) outdated_directories_.insert(std::move(directory));
 }
 
 bool LeaderStore::accept_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version) {

@@ -29,12 +29,17 @@ class LeaderStore {
   // call.
   bool accept_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version = 0);
 
+  const pb::WorkerNames& get_worker_names() const { return worker_names_; }
+  // The next calls of accept_leader() store them in the background.
+  void set_worker_names(const pb::WorkerNames& names);
+
  private:
   void merge_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version);
   void start_write(const std::filesystem::path& directory, std::uint64_t catalog_id);
 
   const DirectoryLister list_directories_;
   std::map<std::uint64_t, pb::StoredLeader> leaders_;
+  pb::WorkerNames worker_names_;
   // No write of the current state has started there.
   std::set<std::filesystem::path> outdated_directories_;
   // The latest write to each directory. One disk that hangs does not delay the others.

@@ -1,6 +1,7 @@
 #include "coordinator/core/membership.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "coordinator/health/slow_parts.h"
@@ -50,7 +51,8 @@ Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& rec
     for (int index = 0; index < std::min(record.disk_ids_size(), record.disk_directories_size()); ++index) {
       worker.disks[index].set_disk_id(record.disk_ids(index));
     }
-    sessions_[record.name()] = {};
+    sessions_[record.name()].superseded_incarnations.assign(record.superseded_incarnations().begin(),
+                                                            record.superseded_incarnations().end());
     if (record.is_live()) awaited_names_.insert(record.name());
   }
 }
@@ -75,13 +77,15 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   if (!workers_.contains(name) && workers_.size() >= kMaxWorkerCount) {
     throw RefusedError("worker {} would exceed max_worker_count={}", name, kMaxWorkerCount);
   }
-  if (is_awaited(name) || (workers_.contains(name) && workers_.at(name).is_live)) check_name_conflict(registration);
   if (!std::exchange(has_any_registration_, true)) {
     for (const std::string& awaited : awaited_names_) sessions_.at(awaited).received_seconds = term_.get_seconds();
   }
+  if (is_awaited(name) || (workers_.contains(name) && workers_.at(name).is_live)) check_name_conflict(registration);
   Session& session = sessions_[name];
   close_connection(session);
   session.connection = connection;
+  session.refused_incarnation = 0;
+  session.has_current_names = false;
   session.received_seconds = term_.get_seconds();
 
   WorkerInfo& worker = workers_[name];
@@ -105,25 +109,39 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   return worker;
 }
 
-// The connection of a crashed machine stays open, so a restart is recognized by its address or by a disk, which two
-// live processes cannot share.
-void Membership::check_name_conflict(const pb::Registration& registration) const {
+// A restart has the address or a disk of the live worker, but so may a second machine. It is therefore accepted only
+// after the connection has closed, or has missed several heartbeats, as that of a crashed machine does.
+void Membership::check_name_conflict(const pb::Registration& registration) {
   const std::string& name = registration.worker();
   if (std::ranges::count(sessions_.at(name).superseded_incarnations, registration.incarnation()) > 0) {
-    throw RefusedError("worker {} at address={} has incarnation={}, but a newer process with this name is connected",
-                       name, registration.address(), format_id(registration.incarnation()));
+    throw RefusedError("worker {} at address={} has incarnation={}, but another process with this name is live", name,
+                       registration.address(), format_id(registration.incarnation()));
   }
   const WorkerInfo& connected = workers_.at(name);
   const bool shares_disk = std::ranges::any_of(registration.disks(), [&](const pb::DiskStatus& disk) {
     return disk.disk_id() != 0 && std::ranges::count(connected.disks, disk.disk_id(), &pb::DiskStatus::disk_id) > 0;
   });
-  if (shares_disk || registration.address() == connected.address) return;
+  // The records of releases up to 0.4.1 have no disk IDs.
+  const bool has_unknown_disks = is_awaited(name) && std::ranges::none_of(connected.disks, &pb::DiskStatus::disk_id);
+  if (shares_disk || has_unknown_disks || registration.address() == connected.address) {
+    Session& session = sessions_.at(name);
+    const bool is_silent = term_.get_seconds() - session.received_seconds >= get_timeout_seconds(session) / 2;
+    if (!is_connected(name) || is_silent || registration.incarnation() == connected.incarnation) return;
+    session.refused_incarnation = registration.incarnation();
+  }
   throw RefusedError(
       "the worker at address={} has name={}, which the live worker at address={} uses: set a unique name",
       registration.address(), name, connected.address);
 }
 
+void Membership::Session::supersede_incarnation(std::uint64_t incarnation) {
+  superseded_incarnations.push_back(incarnation);
+  if (superseded_incarnations.size() > kMaxSupersededIncarnationCount) superseded_incarnations.pop_front();
+}
+
 void Membership::replace_incarnation(WorkerInfo& worker, std::uint64_t incarnation) {
+  Session& session = sessions_.at(worker.name);
+  std::erase(session.superseded_incarnations, incarnation);
   const std::uint64_t previous = std::exchange(worker.incarnation, incarnation);
   const std::string description =
       fmt::format("worker {} at address={} has incarnation={}", worker.name, worker.address, format_id(incarnation));
@@ -132,10 +150,7 @@ void Membership::replace_incarnation(WorkerInfo& worker, std::uint64_t incarnati
     return;
   }
   term_.record_event("", "worker_restarted", description);
-  std::deque<std::uint64_t>& superseded = sessions_.at(worker.name).superseded_incarnations;
-  std::erase(superseded, incarnation);
-  superseded.push_back(previous);
-  if (superseded.size() > kMaxSupersededIncarnationCount) superseded.pop_front();
+  session.supersede_incarnation(previous);
   // An operator may have repaired the disks. The inventory decides about the damaged files.
   std::erase_if(worker.bad_file_ids, [&](std::uint64_t file_id) { return !worker.damaged_files.contains(file_id); });
   worker.import_failures.clear();
@@ -147,6 +162,10 @@ void Membership::apply_heartbeat(ConnectionId connection, const pb::Heartbeat& h
   WorkerInfo& worker = *workers_by_connection_.at(connection);
   Session& session = sessions_.at(worker.name);
   session.received_seconds = term_.get_seconds();
+  if (session.refused_incarnation != 0) {
+    session.supersede_incarnation(std::exchange(session.refused_incarnation, 0));
+    changed_names_.insert(worker.name);
+  }
   // The comparison also rejects NaN.
   session.delay_seconds = heartbeat.delay_seconds() > 0 ? heartbeat.delay_seconds() : 0;
   if (!heartbeat.disks().empty()) update_disks(worker, heartbeat.disks());
@@ -244,10 +263,41 @@ void Membership::stage_changed_records() {
   for (const std::string& name : std::exchange(changed_names_, {})) {
     const std::string key = make_catalog_key(kWorkerPrefix, name);
     if (const auto entry = workers_.find(name); entry != workers_.end()) {
-      term_.catalog.put(key, make_record(entry->second, is_awaited(name)));
+      pb::WorkerRecord record = make_record(entry->second, is_awaited(name));
+      const std::deque<std::uint64_t>& superseded = sessions_.at(name).superseded_incarnations;
+      record.mutable_superseded_incarnations()->Add(superseded.begin(), superseded.end());
+      term_.catalog.put(key, record);
     } else {
       term_.catalog.erase(key);
     }
+  }
+}
+
+void Membership::announce_worker_names() {
+  if (!std::ranges::equal(workers_ | std::views::keys, announced_names_)) {
+    announced_names_.clear();
+    for (auto& [name, session] : sessions_) {
+      announced_names_.push_back(name);
+      session.has_current_names = false;
+    }
+  }
+  pb::CoordinatorMessage message;
+  message.mutable_worker_names()->set_catalog_id(term_.catalog_id);
+  message.mutable_worker_names()->mutable_names()->Add(announced_names_.begin(), announced_names_.end());
+  for (auto& [name, session] : sessions_) {
+    if (!std::exchange(session.has_current_names, true)) send(name, message);
+  }
+}
+
+void Membership::adopt_workers(const pb::WorkerNames& names) {
+  if (names.catalog_id() == term_.catalog_id) return;
+  for (const std::string& name : names.names()) {
+    if (workers_.contains(name) || workers_.size() >= kMaxWorkerCount) continue;
+    workers_[name].name = name;
+    sessions_[name] = {};
+    mark_changed(name);
+    term_.record_event("", "worker_adopted",
+                       fmt::format("worker {} was a member before the catalog was restored", name));
   }
 }
 

@@ -31,9 +31,10 @@ class Membership {
   const WorkerInfo* find_worker(ConnectionId connection) const;
 
   // Makes the worker live, closes its previous connection, and answers the registration.
-  // Throws InvalidInputError if it is malformed, and RefusedError if a newer process of that name, or one with another
-  // address and other disks, is connected.
+  // Throws InvalidInputError if it is malformed, and RefusedError if another process may be running under that name.
   const WorkerInfo& register_worker(ConnectionId connection, const pb::Registration& registration);
+  // Adds the unknown workers of another catalog as down, so that no import omits their files. For a restored catalog.
+  void adopt_workers(const pb::WorkerNames& names);
   // `connection` must be registered.
   void apply_heartbeat(ConnectionId connection, const pb::Heartbeat& heartbeat);
   // The worker stays live until its failure timeout.
@@ -56,6 +57,8 @@ class Membership {
 
   // Sends an empty message to all workers, for a commit that no other message follows.
   void announce_catalog_version();
+  // Sends the names of all workers to those that lack them. The worker records must have been committed.
+  void announce_worker_names();
 
   // These send their argument to the connected workers, and to each that registers.
   void set_revocations(pb::Revocations revocations);
@@ -78,10 +81,15 @@ class Membership {
     // From the latest heartbeat.
     double delay_seconds = 0;
     std::deque<std::uint64_t> superseded_incarnations;
+    // Refused since the latest heartbeat. The next one proves that this process is no restart.
+    std::uint64_t refused_incarnation = 0;
+    bool has_current_names = false;
+
+    void supersede_incarnation(std::uint64_t incarnation);
   };
 
   double get_timeout_seconds(const Session& session) const;
-  void check_name_conflict(const pb::Registration& registration) const;
+  void check_name_conflict(const pb::Registration& registration);
   WorkerInfo& get_worker(const std::string& name);
   void replace_incarnation(WorkerInfo& worker, std::uint64_t incarnation);
   void update_disks(WorkerInfo& worker, const google::protobuf::RepeatedPtrField<pb::DiskStatus>& disks);
@@ -98,6 +106,7 @@ class Membership {
   // timeouts of the awaited workers start when the first worker has found this leader.
   bool has_any_registration_ = false;
   std::set<std::string> changed_names_;
+  std::vector<std::string> announced_names_;
   // It has the revocations and the active leases.
   pb::CoordinatorMessage permissions_;
   double cluster_delay_seconds_ = 0;

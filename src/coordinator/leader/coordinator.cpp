@@ -91,6 +91,14 @@ struct Coordinator::State {
     }
   }
 
+  // A new leader must await every worker that a client can have seen.
+  void commit_new_workers(const pb::Registration& registration, std::size_t previous_worker_count) {
+    if (cluster.clients.is_catalog_restored()) cluster.membership.adopt_workers(registration.worker_names());
+    if (cluster.membership.get_workers().size() == previous_worker_count) return;
+    cluster.membership.stage_changed_records();
+    term.catalog.commit();
+  }
+
   void commit_with_deletions() {
     cluster.datasets.stage_unpinned_deletions();
     term.catalog.commit();
@@ -149,7 +157,11 @@ void Coordinator::handle_worker_message(ConnectionId connection, const pb::Worke
   state_->begin_input();
   if (message.has_registration()) end_term_if_outdated(state_->term, state_->catalog_store, message.registration());
   const bool was_awaiting_workers = state_->cluster.membership.is_awaiting_workers();
+  const std::size_t worker_count = state_->cluster.membership.get_workers().size();
   apply_worker_message(state_->cluster, connection, message);
+  if (message.has_registration() && state_->cluster.membership.find_worker(connection) != nullptr) {
+    state_->commit_new_workers(message.registration(), worker_count);
+  }
   state_->end_input();
   if (was_awaiting_workers && !state_->cluster.membership.is_awaiting_workers()) handle_tick();
 }
@@ -181,6 +193,7 @@ void Coordinator::handle_tick() {
   state_->leases.stage_expirations();
   state_->cluster.membership.stage_changed_records();
   state_->commit_with_deletions();
+  state_->cluster.membership.announce_worker_names();
   state_->end_input();
 }
 

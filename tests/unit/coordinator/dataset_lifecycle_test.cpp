@@ -272,7 +272,7 @@ TEST_F(DatasetLifecycleTest, OnlySilenceBeyondTheInputDelayLosesWorkers) {
   EXPECT_GT(cluster_.counters["worker_lost"], 0);
 }
 
-TEST_F(DatasetLifecycleTest, ProcessWithAConnectedNameIsRefusedUnlessItSharesTheAddressOrADisk) {
+TEST_F(DatasetLifecycleTest, ProcessWithALiveNameNeedsAClosedConnectionAndTheAddressOrADisk) {
   ConnectionId connection = 1000;
   const auto register_process = [&](const std::string& address, std::uint64_t disk_id) {
     pb::WorkerMessage message = cluster_.get_worker(0).make_registration();
@@ -280,11 +280,20 @@ TEST_F(DatasetLifecycleTest, ProcessWithAConnectedNameIsRefusedUnlessItSharesThe
     registration.set_incarnation(++connection);
     registration.set_address(address);
     for (pb::DiskStatus& disk : *registration.mutable_disks()) disk.set_disk_id(disk_id);
+    const auto rejection_count = cluster_.counters["connection_rejected"];
     get_leader().handle_worker_message(connection, message);
-    return get_leader().list_nodes().nodes(0).address() == address && cluster_.counters["connection_rejected"] == 0;
+    return get_leader().list_nodes().nodes(0).address() == address &&
+           cluster_.counters["connection_rejected"] == rejection_count;
   };
-  EXPECT_TRUE(register_process(cluster_.get_worker(0).make_registration().registration().address(), /*disk_id=*/1001));
+  const std::string first_address = cluster_.get_worker(0).make_registration().registration().address();
+  EXPECT_FALSE(register_process(first_address, /*disk_id=*/1001));
+  cluster_.break_connection(0, /*is_reset=*/true);
+  EXPECT_TRUE(register_process(first_address, /*disk_id=*/1001));
+  const ConnectionId live_connection = connection;
+  EXPECT_FALSE(register_process("new-address", /*disk_id=*/1001));
+  get_leader().handle_connection_closed(live_connection);
   EXPECT_TRUE(register_process("new-address", /*disk_id=*/1001));
+  get_leader().handle_connection_closed(connection);
   EXPECT_FALSE(register_process("other-address", /*disk_id=*/1002));
   EXPECT_EQ(cluster_.counters["worker_restarted"], 2);
 }

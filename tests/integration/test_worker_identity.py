@@ -1,0 +1,101 @@
+"""The leader knows every worker, and which process has its name, also after a failover or a restore."""
+
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.api import Api
+from harness.backups import run_catalog_command
+from harness.program import BINARY, EXIT_FAILED
+from harness.records import make_records
+from harness.waiting import wait_until
+
+RECORDS = make_records(1000)
+
+
+@pytest.mark.parametrize("shared_property", ["address", "disk"])
+def test_replaced_machine_does_not_displace_its_replacement(start_cluster, shared_property):
+    cluster = start_cluster(nodes=1, disks=1, failure_timeout="60s")
+    worker = cluster.get_process("worker", 0)
+    cluster.kill("worker", 0)
+    old_directory = shutil.copytree(Path(worker["config"]).parent, cluster.directory / "old-machine")
+    address_lines = 'listen_address = "127.0.0.1:0"'
+    if shared_property == "address":
+        address_lines += f'\nadvertised_address = "{worker["address"]}"'
+        shutil.rmtree(cluster.list_disks(0)[0])
+    cluster.start()
+    cluster.write_import_file(0, 0, "part-0", RECORDS)
+    config_path = old_directory / "worker.toml"
+    config_path.write_text(re.sub(r"(?m)^listen_address = .*$", address_lines, config_path.read_text()))
+    coordinator_log = Path(cluster.get_process("coordinator", 0)["log"])
+
+    def wait_for_answer(log_size):
+        pattern = re.compile("connection_rejected|worker_registered|worker_restarted")
+        return wait_until(lambda: pattern.search(coordinator_log.read_text(), log_size), "the old machine registers")[0]
+
+    log_size = len(coordinator_log.read_text())
+    with (old_directory / "worker.log").open("w") as log:
+        process = subprocess.Popen([BINARY, "worker", "--config", config_path], stderr=log)
+    try:
+        assert wait_for_answer(log_size) == "connection_rejected"
+        # The first job makes the replacement send a heartbeat, and the second commits the worker's record.
+        for name in ("first", "second"):
+            cluster.run("import", name, "--glob", "part-*", "--expect-records", 1000)
+
+        # The old machine is the first to find the next leader.
+        cluster.pause("worker", 0)
+        cluster.kill("coordinator", 0)
+        log_size = len(coordinator_log.read_text())
+        cluster.start_process("coordinator", 0)
+        answer = wait_for_answer(log_size)
+        cluster.resume("worker", 0)
+        assert answer == "connection_rejected"
+        assert cluster.get_bytes("first") == RECORDS
+    finally:
+        process.kill()
+        process.wait()
+
+
+def test_import_after_a_restore_needs_a_newer_worker_that_is_down(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, disks=1, failure_timeout="2s")
+    cluster.put_bytes("earlier", RECORDS)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    cluster.stop()
+    cluster.start(nodes=2)
+    for index in range(2):
+        cluster.write_import_file(index, 0, f"part-{index}", RECORDS)
+    cluster.kill_workers_and_wait(1)
+    wait_until(lambda: "worker-1" in (cluster.list_disks(0)[0] / "leader.json").read_text(), "the names are stored")
+    cluster.kill("worker", 0)
+    cluster.kill("coordinator", 0)
+    cluster.configure("coordinator", 0, catalog_prefix="/restored/")
+    run_catalog_command(cluster, "restore", tmp_path / "backup")
+    for role in ("coordinator", "worker"):
+        cluster.start_process(role, 0)
+    wait_until(lambda: Api(cluster).get_role() == "leader", "the coordinator leads")
+    assert "worker-1" in cluster.run("import", "raw", "--glob", "part-*", expected_exit_code=EXIT_FAILED).stderr
+    assert cluster.list_nodes()["worker-1"]["state"] == "down"
+    cluster.run("sort", "earlier", "sorted", "--replicas", 1)
+    cluster.start()
+    assert int(cluster.run_json("import", "raw", "--glob", "part-*")["record_count"]) == 2000
+
+
+def test_new_leader_knows_a_worker_that_has_just_been_listed(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    api = Api(cluster)
+
+    def restart_coordinator():
+        cluster.kill("coordinator", 0)
+        cluster.kill("worker", 0)
+        cluster.start_process("coordinator", 0)
+        wait_until(lambda: api.get_role() == "leader", "the coordinator leads")
+
+    cluster.configure("coordinator", 0, catalog_prefix="/empty/")
+    restart_coordinator()
+    cluster.start_process("worker", 0)
+    wait_until(lambda: api.call("GET", "/v1/nodes")["nodes"], "the worker is listed")
+    restart_coordinator()
+    assert cluster.list_nodes().keys() == {"worker-0"}
