@@ -27,4 +27,5 @@ the free space. The export was not changed: it fails cleanly, and its input is u
 
 **Tests.** `test_transfers_of_one_copy_outlast_a_broken_connection`, `test_put_with_parity_survives_the_loss_of_a_target`, the
 tests of paused clients in `test_transfers.py`, and `RepeatedWriteTest`.
-`test_export_of_one_copy_waits_for_its_worker_as_a_sort_does` is an expected failure.
+`test_export_of_one_copy_waits_for_its_worker_as_a_sort_does` and
+`test_put_with_parity_on_small_disks_survives_the_loss_of_a_target` are expected failures.

@@ -119,11 +119,10 @@ def test_deletion_that_exceeds_the_timeout_ends_after_the_thaw(start_cluster):
 
 
 def test_cancelled_put_on_a_frozen_disk_leaves_the_worker_running(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, disks=2, failure_timeout="5s")
+    cluster = start_cluster(nodes=1, disks=2, failure_timeout="5s", link_bandwidth="1MB/s")
     cluster.configure("worker", 0, io_timeout=SHORT_IO_TIMEOUT)
     with use_disk_images(cluster, cluster.list_disks(0)[:1]) as (image,):
         (tmp_path / "records").write_bytes(RECORDS * 4)
-        cluster.throttle_link(0, "2MB/s")
         client = cluster.spawn("put", "cancelled", tmp_path / "records", "--job-id", "put")
         wait_until(lambda: has_scratch_file(cluster, image), "the upload has reached the disk")
         # Closing a file without a name deletes it, which blocks on a frozen file system.

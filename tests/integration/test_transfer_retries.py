@@ -11,6 +11,7 @@ from harness.clients import NamedClient
 from harness.network import CLIENTS, Network
 from harness.puts import wait_for_phase
 from harness.records import assert_same_records, make_records
+from harness.small_disks import resize_disk, use_small_disks
 from harness.waiting import wait_until
 
 RECORDS = make_records(300_000)
@@ -101,6 +102,23 @@ def test_put_with_parity_survives_the_loss_of_a_target(start_cluster, tmp_path, 
     wait_until(has_one_copy_of_each_file, "the second replicas are deleted")
     cluster.kill("worker", 1)
     assert_same_records(cluster.get_bytes("input"), records)
+
+
+@pytest.mark.xfail(strict=True, reason="put with parity has no second replica beyond a sixth of the free space")
+def test_put_with_parity_on_small_disks_survives_the_loss_of_a_target(start_cluster, tmp_path):
+    with use_small_disks(start_cluster(nodes=5, disks=1, failure_timeout="3s")) as cluster:
+        for index in range(5):
+            resize_disk(cluster.list_disks(index)[0], len(RECORDS))
+        wait_until(
+            lambda: all(node["disks"][0]["available_bytes"] <= len(RECORDS) for node in cluster.list_nodes().values()),
+            "the leader knows the free space",
+        )
+        (tmp_path / "records").write_bytes(RECORDS)
+        cluster.set_disk_fault(0, 0, "hang")
+        client = cluster.spawn("put", "input", tmp_path / "records", "--parity")
+        wait_until(lambda: cluster.list_scratch_files(0), "the upload has reached worker 0")
+        cluster.kill("worker", 0)
+        client.wait()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export does not wait for the only copy of its input")

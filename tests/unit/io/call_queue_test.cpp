@@ -80,7 +80,7 @@ TEST_F(CallQueueTest, AdoptedFileIsClosedByTheQueueEvenAfterAFailure) {
   gate->started.acquire();
   std::shared_ptr<File> file = File::create_anonymous(directory);
   const std::weak_ptr<File> open_file = file;
-  calls->adopt_file(std::move(file));
+  calls->adopt_file(std::exchange(file, nullptr));
   calls->fail_all_calls(std::make_exception_ptr(IoError("hung")));
   EXPECT_FALSE(open_file.expired());
   gate->released.release();
