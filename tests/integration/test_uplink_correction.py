@@ -33,6 +33,8 @@ def test_sort_corrects_the_uplink_rate_for_later_plans(start_cluster):
     assert all(1.2e6 < rate < 1.25 * UPLINK_BYTES_PER_SECOND for rate in list_uplink_rates(cluster))
     assert cluster.run_json("plan", "input")["seconds"] < initial_prediction["seconds"] / 2
     assert cluster.run_json("sort", "input", "second", "--dry-run")["seconds"] < status["prediction"]["seconds"] / 2
+    cluster.restart("coordinator", 0)
+    assert min(list_uplink_rates(cluster)) > 700e3
 
 
 @pytest.mark.slow

@@ -27,6 +27,7 @@ void NetworkMonitor::handle_tick(bool has_job) {
     if (now >= step_deadline_seconds_) finish_step();
     return;
   }
+  store_corrected_rates();
   std::erase_if(attempts_, [&](const auto& entry) { return !workers.contains(entry.first); });
   bool is_due = false;
   for (const WorkerInfo* worker : list_unmeasured_workers(kMaxMeasurementCount)) {
@@ -76,6 +77,24 @@ NetworkMonitor::Attempts& NetworkMonitor::get_attempts(const WorkerInfo& worker)
   // The worker has registered at some time since the previous tick, so a small cluster need not wait for the next one.
   quiet_until_seconds_ = previous_tick_seconds_ + std::min(kMaxQuietSeconds, kQuietSecondsPerWorker * worker_count);
   return attempts = {.incarnation = worker.incarnation};
+}
+
+void NetworkMonitor::store_corrected_rates() {
+  for (const WorkerInfo* worker : list_measurable_workers(membership_.get_workers())) {
+    const double rate = worker->hardware.uplink_bytes_per_second();
+    StoredUplink& stored = stored_uplinks_[worker->name];
+    // A first or lower rate has come from the worker.
+    if (stored.bytes_per_second == 0 || rate < stored.bytes_per_second) stored.bytes_per_second = rate;
+    if (stored.task_id != 0 || !is_slow(stored.bytes_per_second, rate)) continue;
+    pb::TaskSpec spec;
+    pb::CalibrateTask& task = *spec.mutable_dataset()->mutable_calibrate();
+    task.set_step(pb::CalibrateTask::store_uplink);
+    task.set_uplink_bytes_per_second(rate);
+    const auto on_report = [this, &stored](const pb::TaskReport& report) {
+      if (report.state() != pb::TaskReport::running) tasks_.release_task(std::exchange(stored.task_id, 0));
+    };
+    stored = {rate, tasks_.start_task(term_.environment.generate_id(), worker->name, std::move(spec), on_report)};
+  }
 }
 
 void NetworkMonitor::start_measurement() {

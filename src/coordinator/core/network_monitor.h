@@ -31,10 +31,19 @@ class NetworkMonitor {
     double due_seconds = 0;
   };
 
+  struct StoredUplink {
+    double bytes_per_second = 0;
+    // Of the task that stores the rate, or zero.
+    TaskId task_id = 0;
+  };
+
   // Returns the live workers that lack a rate and have had fewer than `max_attempt_count` attempts.
   std::vector<const WorkerInfo*> list_unmeasured_workers(int max_attempt_count) const;
   // Resets them for a new incarnation.
   Attempts& get_attempts(const WorkerInfo& worker);
+  // Passes the uplink rates that traffic has raised by kSlowFactor to their workers, which keep them through a
+  // failover.
+  void store_corrected_rates();
   void start_measurement();
   void start_step(pb::CalibrateTask::Step step, const MeasurementTasks& specs);
   void handle_report(const std::string& worker, const pb::TaskReport& report);
@@ -45,6 +54,7 @@ class NetworkMonitor {
   const Membership& membership_;
   TaskDispatcher& tasks_;
   std::map<std::string, Attempts> attempts_;
+  std::map<std::string, StoredUplink> stored_uplinks_;
   double previous_tick_seconds_ = 0;
   double quiet_until_seconds_ = 0;
 
