@@ -8,7 +8,7 @@ from harness.corruption import create_mapped_file
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT
 from harness.records import assert_same_records, make_records, sort_records
 
-OLD_RECORDS, NEW_RECORDS = (make_records(300_000, seed=seed) for seed in range(2))
+RECORDS = make_records(30_000)
 
 
 @pytest.mark.parametrize("terminator", [b"\n", b"\r\n"])
@@ -30,7 +30,7 @@ def test_layout_has_the_terminator_that_a_last_line_lacks(cluster, terminator, t
         assert b"".join(read_replica(file, replica_index) for file in files) == 2 * lines
 
 
-@pytest.mark.parametrize("load", ["import"])
+@pytest.mark.parametrize("load", ["import", "put", "put_with_parity", "put_with_stream"])
 def test_invalid_number_in_a_copy_is_located_in_its_source(cluster, load):
     numbers = b"%010d" % 42 * 1000
     contents = [numbers, b"", numbers[:70] + b"00#0000000" + numbers, numbers]
@@ -47,33 +47,39 @@ def test_invalid_number_in_a_copy_is_located_in_its_source(cluster, load):
     assert f"{paths[2]}{' on worker worker-1' if load == 'import' else ''}: record_index=7 " in sort.stderr
 
 
+def test_invalid_number_beyond_the_remembered_files_is_located_in_the_dataset(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    for index in range(20_001):
+        path = cluster.write_import_file(0, 0, f"part-{index}", b"1" if index < 20_000 else b"#")
+    cluster.run("put", "input", path.parent, "--record-size", 1)
+    sort = cluster.run("sort", "input", "output", "--key=0:1:decimal", expected_exit_code=EXIT_INVALID_INPUT)
+    assert "dataset input: record_index=20000 " in sort.stderr
+
+
 @pytest.mark.parametrize("command", [["sort", "input", "output"], ["import", "output", "--glob=part", "--parity"]])
 def test_tmpfs_file_that_is_rewritten_through_a_mapping_fails_its_job(start_cluster, command):
     cluster = start_cluster(nodes=3, disks=1, memory="64MiB")
-    with create_mapped_file(cluster.list_disks(0)[0] / "import" / "part", OLD_RECORDS) as mapping:
+    with create_mapped_file(cluster.list_disks(0)[0] / "import" / "part", RECORDS) as mapping:
         cluster.run("import", "input", "--glob", "part")
-        cluster.throttle_workers("1MB/s")
-        # A running worker would apply the limit only after its next poll.
-        cluster.stop()
-        cluster.start()
+        cluster.set_disk_fault(0, 0, "hang")
         cluster.run(*command, "--job-id", "job", "--detach")
-        cluster.wait_for_status("job", lambda status: status["phase"] in ("exchange", "copy"), "it reads the file")
-        mapping[:] = NEW_RECORDS
-    cluster.throttle_workers("1GB/s")
+        cluster.wait_for_status("job", lambda status: status["phase"] in ("sample", "copy"), "it reads the file")
+        mapping[:100_000] = make_records(1000, seed=1)
+    cluster.set_disk_fault(0, 0, "none")
     assert "has changed" in cluster.run("wait", "job", expected_exit_code=EXIT_FAILED).stderr
     assert "output" not in cluster.list_datasets()
 
 
 def test_whole_reads_of_a_tmpfs_file_succeed_only_with_the_imported_records(start_cluster):
     cluster = start_cluster(nodes=1, disks=1)
-    with create_mapped_file(cluster.list_disks(0)[0] / "import" / "part", OLD_RECORDS[:10_000]) as mapping:
+    with create_mapped_file(cluster.list_disks(0)[0] / "import" / "part", RECORDS[:10_000]) as mapping:
         cluster.run("import", "input", "--glob", "part")
         mapping[5000] ^= 1
         for name, *arguments in (["get", "-"], ["verify"], ["export", "directory"], ["sort", "output"]):
             assert "has changed" in cluster.run(name, "input", *arguments, expected_exit_code=EXIT_FAILED).stderr
         mapping[5000] ^= 1
     cluster.run("sort", "input", "output")
-    assert_same_records(cluster.get_bytes("output"), sort_records(OLD_RECORDS[:10_000]))
+    assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS[:10_000]))
 
 
 @pytest.mark.xfail(strict=True, reason="a job has one checksum for the dataset, but only files on a tmpfs are tallied")
@@ -83,8 +89,8 @@ def test_changed_tmpfs_file_beside_a_file_on_a_disk_fails_the_sort(start_cluster
     cluster = start_cluster(nodes=2, disks=1)
     cluster.configure("worker", 1, import_roots=[str(tmp_path)])
     cluster.restart("worker", 1)
-    (tmp_path / "part").write_bytes(OLD_RECORDS[:10_000])
-    with create_mapped_file(cluster.list_disks(0)[0] / "import" / "part", OLD_RECORDS[:10_000]) as mapping:
+    (tmp_path / "part").write_bytes(RECORDS[:10_000])
+    with create_mapped_file(cluster.list_disks(0)[0] / "import" / "part", RECORDS[:10_000]) as mapping:
         cluster.run("import", "input", "--glob", "part")
         mapping[5000] ^= 1
     cluster.run("sort", "input", "output", expected_exit_code=EXIT_FAILED)

@@ -145,7 +145,7 @@ def test_invalid_field_fails_the_job_and_names_the_file_and_record(cluster):
     cluster.run("import", "imported", "--glob", "amounts*", "--record-size", 6, "--header-bytes", 7, "--replicas", 2)
     cluster.put_bytes("uploaded", make_lines_with_invalid_amount(8765), "--record-size", 6)
     key = ["--key", "0:5:decimal"]
-    for name, location in (("imported", f"{path} on worker worker-1"), ("uploaded", "dataset uploaded")):
+    for name, location in (("imported", f"{path} on worker worker-1"), ("uploaded", "upload-uploaded.dat")):
         invocation = cluster.run("sort", name, "output", *key, expected_exit_code=EXIT_INVALID_INPUT)
         assert_names_invalid_record(invocation, f"{location}: record_index=8765 ")
     assert "output" not in cluster.list_datasets()

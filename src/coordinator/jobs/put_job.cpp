@@ -9,6 +9,7 @@
 #include "coordinator/tasks/retry_budget.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "record/sort_key.h"
+#include "storage/copied_files.h"
 #include "storage/input_selection.h"
 #include "util/json.h"
 #include "util/numeric.h"
@@ -149,6 +150,9 @@ class PutJob final : public Job {
     validate_commit(request);
     is_committing_ = true;
     storage::merge_skipped_paths(skipped_, request.skipped(), "");
+    for (const pb::CopiedFile& file : request.copied_files()) {
+      copied_files_.add_file(file.path(), /*worker=*/"", file.record_count());
+    }
     *header_.mutable_tally() = request.tally();
     header_.set_has_checksum(true);
     *uploaded_.mutable_header() = header_;
@@ -232,6 +236,7 @@ class PutJob final : public Job {
       if (request_.parity() && !result.lost_file_ids.empty() && drop_first_replicas(result.lost_file_ids)) {
         return start_encoding();
       }
+      *result.manifest.mutable_copied_files() = copied_files_.get_files();
       publish_or_fail(context_, std::move(result));
     });
   }
@@ -290,9 +295,10 @@ class PutJob final : public Job {
       throw InvalidInputError("record_counts has size={}, above max_size={}", request.record_counts_size(),
                               kMaxAllocatedFileCount);
     }
-    // The commit request lists each file and each replica.
+    // The commit request lists each file, each replica and the copied files.
     const std::uint64_t max_file_count =
-        kMaxJsonElementCount / (1 + (request_.parity() ? kParityUploadReplicaCount : header_.replica_count()));
+        (kMaxJsonElementCount - storage::kMaxCopiedFileCount) /
+        (1 + (request_.parity() ? kParityUploadReplicaCount : header_.replica_count()));
     if (file_count_ + request.record_counts_size() > max_file_count) {
       throw InvalidInputError("put exceeds max_file_count={}", max_file_count);
     }
@@ -334,6 +340,7 @@ class PutJob final : public Job {
   DiskIdSet full_disks_;
   UnwrittenSpace unwritten_space_;
   pb::SkippedPaths skipped_;
+  storage::CopiedFileList copied_files_;
   // The committed files, with all of their replicas.
   pb::Manifest uploaded_;
   // Zero without parity.
