@@ -13,6 +13,9 @@ as a long double. Every bound inside a partition is checked against its neighbou
 
 Comparing every bound exactly was rejected, because `--equals 0.1` would find nothing.
 
+The first version counted trailing zeros as digits, so `1234.5600` missed the value that `1234.56` found. A tester of the
+fix showed that, and that the shortest text of some powers of two was missed too.
+
 **Cost.** Two small reads for a long range whose bounds the index determines.
 
 **Tests.** `test_floating_point_bound_is_not_rounded` and `test_long_range_is_checked_against_the_records[16000]`, which

@@ -14,6 +14,9 @@ lines, and so does UTF-16 with a few null characters.
 Forbidding inner line breaks under `--record-format lines` in general was rejected, since binary fields may contain
 them.
 
+The first version required all lines of the head to have one size. A tester of the fix got garbage from a header line or
+one short line beside the low-values, so most lines suffice now.
+
 **Cost.** One `memchr` for each record of a text file. Records that consist of several lines need `--record-format
 binary`.
 

@@ -44,7 +44,7 @@ std::string inspect_head(std::string_view name, const InputLayout& layout, std::
     throw InvalidRecordError("{} cannot be read from record 1 (record_index=0) on: it holds {}{}", name, *format,
                              get_binary_hint(layout));
   }
-  const bool is_text = is_text_with_lines(head, layout.record_size) || has_lines_with_low_values(head);
+  const bool is_text = is_text_with_lines(head, layout.record_size);
   if (layout.format != pb::lines && !is_text) return {};
   // The end of the first record counts most, since binary fields may precede it.
   const std::string_view first_record = head.substr(0, layout.record_size);

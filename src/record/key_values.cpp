@@ -81,19 +81,25 @@ std::optional<long double> convert_float(std::string_view number) {
   return error == std::errc{} && end == number.end() ? std::optional<long double>(value) : std::nullopt;
 }
 
-// Returns the value of `length` bytes that agrees with `number` in all of its digits, as the nearest one does for 0.1.
-// If there is none, as for 16777217 in four bytes, the result lies between two such values.
+// Returns the value of `length` bytes that agrees with `number` up to its last nonzero digit, as the nearest one does
+// for 0.1. If there is none, as for 16777217 in four bytes, the result lies between two such values.
 std::optional<long double> parse_float(std::string_view number, std::size_t length) {
   if (number.starts_with('+') && !number.starts_with("+-")) number.remove_prefix(1);
   const std::optional<long double> nearest =
       length == sizeof(float) ? convert_float<float>(number) : convert_float<double>(number);
   if (!nearest || !std::isfinite(*nearest) || *nearest == 0) return nearest;
-  const std::string_view mantissa = number.substr(0, number.find_first_of("eE"));
-  const auto digit_count = std::ranges::count_if(mantissa.substr(mantissa.find_first_of("123456789")), is_digit);
+  constexpr std::string_view kNonzeroDigits = "123456789";
+  const std::string_view mantissa =
+      number.substr(0, number.find_last_of(kNonzeroDigits, number.find_first_of("eE")) + 1);
+  const auto digit_count = std::ranges::count_if(mantissa.substr(mantissa.find_first_of(kNonzeroDigits)), is_digit);
   const std::optional<long double> exact = convert_float<long double>(number);
-  return convert_float<long double>(fmt::format("{:.{}g}", static_cast<double>(*nearest), digit_count)) == exact
-             ? nearest
-             : exact;
+  const auto value = static_cast<double>(*nearest);
+  // At a power of two, the shortest text that identifies a value need not be its rounded one.
+  const std::string shortest =
+      length == sizeof(float) ? fmt::to_string(static_cast<float>(value)) : fmt::to_string(value);
+  const bool is_same = convert_float<long double>(fmt::format("{:.{}g}", value, digit_count)) == exact ||
+                       convert_float<long double>(shortest) == exact;
+  return is_same ? nearest : exact;
 }
 
 // Decimal numbers of all three types.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <vector>
 
 #include "util/numeric.h"
 #include "util/utf8.h"
@@ -25,6 +26,26 @@ std::string_view remove_end_of_file_characters(std::string_view text) {
   return text.substr(0, text.find_last_not_of(kEndOfFileCharacter) + 1);
 }
 
+// Returns whether `head` has many lines, most of one size, that are mostly text and otherwise zero bytes.
+bool has_lines_with_low_values(std::string_view head, std::size_t record_size) {
+  const std::string_view terminator = find_line_terminator(head);
+  const auto zero_count = std::ranges::count(head, '\0');
+  if (terminator.empty() || zero_count == 0 || std::ranges::count_if(head, is_control_character) != zero_count)
+    return false;
+  if (2 * (std::ranges::count_if(head, is_ascii) - zero_count) < std::ssize(head)) return false;
+  std::vector<std::size_t> sizes;
+  for (std::size_t start = 0; head.find(terminator.back(), start) != std::string_view::npos; start += sizes.back()) {
+    sizes.push_back(head.find(terminator.back(), start) + 1 - start);
+  }
+  if (sizes.size() < kManyLinesCount) return false;
+  const std::size_t common_size = sizes[sizes.size() / 2];
+  // A line feed beside a zero, at the same offset of each record, may be the integer 10.
+  const bool is_beside_zero = head.substr(0, sizes.front() - 1).ends_with('\0') || head[sizes.front()] == 0;
+  if (is_beside_zero && record_size % common_size == 0) return false;
+  // Two such fields would give two sizes in equal numbers.
+  return 4 * std::ranges::count(sizes, common_size) > 3 * std::ssize(sizes);
+}
+
 }  // namespace
 
 bool is_plain_text(std::string_view head) {
@@ -40,6 +61,7 @@ bool is_plain_text(std::string_view head) {
 }
 
 bool is_text_with_lines(std::string_view head, std::size_t record_size) {
+  if (has_lines_with_low_values(head, record_size)) return true;
   const std::string_view text = remove_end_of_file_characters(head);
   const std::string_view terminator = find_line_terminator(text);
   if (terminator.empty()) return false;
@@ -59,15 +81,6 @@ bool is_text_with_lines(std::string_view head, std::size_t record_size) {
   if (line_count >= kFewLinesCount) return true;
   if (line_count >= 2 && (text.ends_with(terminator) || text.size() >= kLongTextSize)) return true;
   return text.size() >= record_size && !find_unterminated_record(text, 0, record_size, terminator);
-}
-
-bool has_lines_with_low_values(std::string_view head) {
-  const std::optional<std::size_t> line_size = find_line_size(head);
-  // A zero before the line feed suggests the integer 10.
-  if (!line_size || head.size() < kManyLinesCount * *line_size || head[*line_size - 2] == 0) return false;
-  std::string text(head);
-  std::erase(text, '\0');
-  return 2 * text.size() >= head.size() && is_text_with_lines(text, *line_size);
 }
 
 std::string_view find_line_terminator(std::string_view head) {

@@ -17,11 +17,8 @@ inline constexpr char kEndOfFileCharacter = '\x1A';
 bool is_plain_text(std::string_view head);
 
 // Returns whether `head`, the first bytes of a file's records, is text with line breaks. Binary fields have other
-// control characters 29 times as often as line feeds, so they do not qualify by chance.
+// control characters 29 times as often as line feeds, so they do not qualify by chance. Fields may hold low-values.
 bool is_text_with_lines(std::string_view head, std::size_t record_size);
-
-// Returns whether `head` has many lines of one size that are text except for low-values, which are zero bytes.
-bool has_lines_with_low_values(std::string_view head);
 
 // Returns the terminator of the first line of `head`: LF, CRLF or CR. Empty if it has none.
 std::string_view find_line_terminator(std::string_view head);

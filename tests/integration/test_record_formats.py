@@ -53,6 +53,8 @@ LINES = make_lines(1000)
 TEXT = b"".join(LINES)
 LONG_LINE = b"x" * 100 + b"\n"
 SHORT_LINE = b"x" * 98 + b"\n"
+ZERO_LINES = [line[:10] + bytes(4) + line[14:] for line in LINES]
+HALF_LINE = b"x" * 49 + b"\n"
 MULTI_BYTE_LINE = ("é" + "x" * 98 + "\n").encode()
 # By name: the data, and what the error must say.
 BAD_FILES = {
@@ -78,6 +80,10 @@ BAD_FILES = {
         ["record_index=500,", "40 bytes"],
     ),
     "low-values": (replace_lines(make_lines(1000, 101), {5: bytes(12) + LONG_LINE[12:]}), ["--record-size 101"]),
+    "low-values-at-line-ends": ((b"x" * 96 + bytes(4) + b"\n") * 100, ["--record-size 101"]),
+    "low-values-after-header": (HALF_LINE + b"".join(ZERO_LINES) + HALF_LINE, ["record_index=0,"]),
+    "low-values-and-short-line": (replace_lines(ZERO_LINES, {20: SHORT_LINE, 700: LONG_LINE}), ["record_index=20,"]),
+    "low-values-and-two-lines": (replace_lines(ZERO_LINES, {500: 2 * HALF_LINE}), ["record_index=500,"]),
     "utf-16-with-null": (replace_lines(LINES, {5: b"\0" + LINES[5][1:]}).decode().encode("utf-16-le"), ["UTF-16LE"]),
     "very-long-lines": (b"".join(make_lines(5, 20_000)), ["longer than record_size=100"]),
     "ebcdic-lines": (b"".join(make_lines(100, 101)).decode().replace("\n", "\x85").encode("cp037"), ["EBCDIC"]),
@@ -150,6 +156,13 @@ def test_every_reader_of_an_import_checks_its_lines(cluster, tmp_path):
     replicated_import = ["import", "copied", "--glob", "feed", "--replicas", 2]
     for arguments in (["verify", "input"], ["export", "input", "out"], ["get", "input", "-"], replicated_import):
         assert "record_index=500," in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
+
+
+@pytest.mark.parametrize("layout", [">I", "<I"])
+@pytest.mark.parametrize("offset", [0, 40, 96])
+def test_text_with_the_binary_integer_10_is_accepted(cluster, layout, offset):
+    data = b"".join(line[:offset] + struct.pack(layout, 10) + line[offset:96] for line in LINES) + b"x" * 100
+    assert_sorted(cluster, "sort-file", data, data, 100)
 
 
 def test_mainframe_records_with_binary_fields_are_accepted(cluster):
