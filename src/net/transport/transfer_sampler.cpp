@@ -19,6 +19,9 @@ constexpr std::uint32_t kAcknowledgementDelayMs = 50;
 // Grants and requests are smaller. They wait for the round trip, however fast the link is, so a worker that only
 // receives from many peers would seem to have a busy link that sends almost nothing.
 constexpr int kMinTransferBytes = 4096;
+// A connection that has waited this long for retransmissions does not use the link. A healthy worker whose last
+// transfers are in backoff would otherwise seem to have a long queue and almost no rate.
+constexpr std::chrono::seconds kMinBackoffTime{1};
 
 }  // namespace
 
@@ -41,6 +44,7 @@ TransferSample TransferSampler::complete_sample(TransferSample sample, int descr
   } else {
     sample.ended_stall = now - std::exchange(stall_start_time_, std::nullopt).value_or(now);
   }
+  if (stall_start_time_ && now - *stall_start_time_ > kMinBackoffTime) return sample;
   int pending_bytes = 0;
   if (info.tcpi_unacked > 0) ioctl(descriptor, SIOCOUTQ, &pending_bytes);
   if (is_dead || pending_bytes < kMinTransferBytes) return sample;

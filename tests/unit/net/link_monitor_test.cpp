@@ -70,6 +70,13 @@ struct SocketPair {
 
   void set_loss(bool is_lossy) { set_socket_loss(receiver.native_handle(), is_lossy); }
 
+  bool is_in_backoff() {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(sender.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_retransmits > 0;
+  }
+
   asio::io_context context;
   asio::ip::tcp::socket sender{context};
   asio::ip::tcp::socket receiver{context};
@@ -84,18 +91,25 @@ TEST(TransferSamplerTest, StallIsReportedOnlyWhenThePeerEndsIt) {
   const auto take_sample = [&](Clock::time_point time) {
     return sampler.complete_sample({}, sockets.sender.native_handle(), byte_count, time);
   };
-  ASSERT_TRUE(poll_until([&] {
-    tcp_info info{};
-    socklen_t size = sizeof(info);
-    getsockopt(sockets.sender.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
-    return info.tcpi_retransmits > 0;
-  }));
+  ASSERT_TRUE(poll_until([&] { return sockets.is_in_backoff(); }));
   take_sample(start_time);
   const Clock::time_point end_time = start_time + std::chrono::seconds(30);
   EXPECT_EQ(take_sample(end_time).ended_stall.count(), 0);
   sockets.set_loss(false);
   EXPECT_TRUE(poll_until([&] { return take_sample(end_time).ended_stall == end_time - start_time; }));
   EXPECT_EQ(take_sample(end_time).ended_stall.count(), 0);
+}
+
+TEST(TransferSamplerTest, ConnectionInBackoffIsNoTransfer) {
+  SocketPair sockets;
+  sockets.set_loss(true);
+  const std::size_t byte_count = sockets.sender.write_some(asio::buffer(std::string(kMiB, 'x')));
+  ASSERT_TRUE(poll_until([&] { return sockets.is_in_backoff(); }));
+  TransferSampler sampler;
+  const Clock::time_point start_time = Clock::now();
+  EXPECT_TRUE(sampler.complete_sample({}, sockets.sender.native_handle(), byte_count, start_time).is_sending);
+  const Clock::time_point end_time = start_time + std::chrono::seconds(2);
+  EXPECT_FALSE(sampler.complete_sample({}, sockets.sender.native_handle(), byte_count, end_time).is_sending);
 }
 
 TEST(TransferSamplerTest, UnacknowledgedControlFramesAreNoTransfer) {
