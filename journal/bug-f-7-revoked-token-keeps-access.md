@@ -1,0 +1,27 @@
+# F-7: A revoked or narrowed token keeps access
+
+**Found by.** Independent testers, which are models, in the parts `guards` and `leads`.
+
+**Symptom.** A download went on for 8 s after its revocation and succeeded, and a longer one exited with 5 instead of 3.
+A narrower token committed the `put` of an earlier token with its name. An unused token from a clock that was five
+minutes fast survived its revocation.
+
+**Cause.** Each permission was checked once, when a request or job arrived. A revocation compares its time with the
+token's date, which comes from another clock.
+
+**Fix.** A worker closes a revoked client's connections, and checks a lease again before it replies. The leader cancels
+the client's uploads, and applies the token's limits to every request on a job. `get` and `put` report the leader's
+refusal.
+
+Once a name has been revoked or the catalog restored, a token that is presented more than 2 s before its date is revoked
+for good. A restore revokes every token that the backup lists, whatever its date.
+
+**Still open.** A token that is dated after the revocation, and is first used after its date, stays valid. Tokens are
+created without the leader, and a revoked name may be used again. Such a token is therefore byte for byte the one that a
+correct clock would create later, which must be valid. A fix needs `token create` to contact the leader, which would
+break its documented use without a cluster.
+
+**Cost.** One more HMAC for each read of a named client. After a revocation, a host whose clock is over 2 s fast creates
+tokens that are refused if they are used at once. The error names the clock.
+
+**Test.** `test_revocation.py`, where the open case is an expected failure.
