@@ -1,7 +1,6 @@
 #include "coordinator/core/membership.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "coordinator/health/slow_parts.h"
@@ -274,7 +273,7 @@ void Membership::stage_changed_records() {
 }
 
 void Membership::announce_worker_names() {
-  if (!std::ranges::equal(workers_ | std::views::keys, announced_names_)) {
+  if (!std::ranges::equal(workers_, announced_names_, {}, &WorkerMap::value_type::first)) {
     announced_names_.clear();
     for (auto& [name, session] : sessions_) {
       announced_names_.push_back(name);
