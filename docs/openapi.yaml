@@ -517,6 +517,7 @@ components:
         worker: {type: string}
         disk_id: {$ref: "#/components/schemas/Id"}
         fingerprints: {$ref: "#/components/schemas/HexBytes"}
+        path_fingerprints: {$ref: "#/components/schemas/HexBytes"}
     ParityGroup:
       description: "Rows of a Reed-Solomon code that share their parity files; see storage-format.md."
       type: object

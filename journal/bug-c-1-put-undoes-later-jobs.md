@@ -14,7 +14,7 @@ scheduling pass refuses the jobs that can no longer publish. The submitting clie
 any step. Unfinished jobs of release 0.4.1 get their bindings when a leader loads them.
 
 **Cost.** A put that a later job overtakes exits with 3. A publication rewrites the record of each job that is queued on
-its name.
+its name. With 900 queued merges, one took 0.28 s instead of 0.08 s, measured once on a shared machine.
 
 **Tests.** `test_name_order.py`: `test_slow_put_does_not_undo_a_later_job`,
 `test_put_of_a_killed_client_does_not_undo_a_later_put`; `StoredJobTest`; `test_chaos_contention.py`.

@@ -10,12 +10,18 @@ on a worker with a failed disk, the rerun exited with 0 and kept the old records
 **Fix.** The manifest stores a fingerprint of each file, by disk ID, and every live worker lists the roots that it can
 read. Any other file outdates the import. A withdrawal cannot be told from a cleanup that is half done, so while only
 some files are gone, the rerun keeps the dataset and exits with 3. The files of a dead worker, or of a failed or
-replaced disk, do not count as gone. Without an expected count, a retry refuses fewer files than it had copied. A
-listing that makes no progress for 20 s is given up, so that a hung root does not block the night.
+replaced disk, do not count as gone. Without an expected count, a retry refuses fewer files than it had copied. A worker
+skips a hung root after `io_timeout`.
+
+An independent check of this fix, by a model, found two faults in the first version. The coordinator gave a listing up
+after 20 s without progress, which hid corrections on the worker's other roots, and on a worker that waited for memory.
+That timeout is gone. And each mirror counted as a file, so one deleted mirror refused every rerun. A mirrored file is
+gone only with its last copy.
 
 A correction on a worker that is down, or on a hung root, is noticed only by a rerun after its return. Nothing can read
 those files, and a rerun has to work with a machine dead.
 
-**Cost.** 8 bytes in the manifest for each file. A rerun after a partial cleanup exits with 3, where it exited with 0.
+**Cost.** 8 bytes in the manifest for each file, or 16 for each mirror. The first rerun beside a hung root can exit with
+5. A rerun after a partial cleanup exits with 3, where it exited with 0.
 
 **Tests.** `test_copied_import_reruns.py`.

@@ -12,6 +12,12 @@ job gets the next free attempt ID. Separate IDs for each client were rejected: a
 token must still attach. Without `--retry-failed` the job is refused as before, because such a caller may pass its own
 ID to `wait`, and would get the other job's outcome.
 
+An independent check of this fix, by a model, showed that it had opened a way to lose an export. Another client's job
+with the same ID and another spelling of the directory counted as unrelated, but the workers took it for a retry. They
+replace an export without `--replace` only if the coordinator names its job, or if the ID and the dataset are both the
+same.
+
 **Cost.** None.
 
-**Tests.** `test_job_identity.py`: `test_job_id_of_another_client_does_not_refuse_the_nightly_job`.
+**Tests.** `test_job_identity.py`: `test_job_id_of_another_client_does_not_refuse_the_nightly_job`,
+`test_retry_keeps_the_export_of_another_client_with_the_same_job_id`.

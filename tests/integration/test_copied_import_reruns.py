@@ -123,15 +123,33 @@ def test_correction_is_noticed_on_a_worker_with_a_failed_disk(start_cluster):
 
 
 @requires_fuse
-def test_hung_import_root_does_not_fail_a_rerun(start_cluster, tmp_path):
+def test_hung_import_root_neither_fails_a_rerun_nor_hides_a_correction(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3, disks=1)
     (tmp_path / "backing").mkdir()
     with mount_bindfs(tmp_path / "backing", tmp_path / "root") as daemon:
+        cluster.configure("worker", 0, io_timeout="8s")
         add_import_root(cluster, 0, tmp_path / "root")
-        deliver_files(cluster, "night")
+        paths = deliver_files(cluster, "night")
         command = import_night(cluster)
+        paths[0].with_name("part-6").write_bytes(make_records(10))
         daemon.send_signal(signal.SIGSTOP)
-        assert cluster.run_json(*command)["job_id"] == command[-1]
+        command.remove("--retry-failed")
+        assert "changed on worker worker-0" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+        paths[0].with_name("part-6").unlink()
+        cluster.run(*command)
+
+
+def test_mirrored_file_is_gone_only_with_its_last_copy(cluster):
+    copies = [cluster.write_import_file(index, 0, "night/part-0", make_records(10)) for index in range(3)]
+    other_path = cluster.write_import_file(0, 0, "night/part-1", make_records(20))
+    command = import_night(cluster, "--mirrored")
+    copies.pop().unlink()
+    assert cluster.run_json(*command, "--mirrored")["job_id"] == command[-1]
+    other_path.write_bytes(make_records(30))
+    assert cluster.run_json(*command, "--mirrored")["record_count"] == 40
+    for path in copies:
+        path.unlink()
+    assert "1 of the file_count=2" in cluster.run(*command, "--mirrored", expected_exit_code=EXIT_REFUSED).stderr
 
 
 @pytest.mark.parametrize("options", [["--parity"], []], ids=["copied", "in-place"])

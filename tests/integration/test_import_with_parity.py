@@ -199,7 +199,7 @@ def test_repeated_copies_avoid_a_disk_that_has_filled_up_without_a_failed_write(
     assert_same_records(cluster.get_bytes("input"), read_files(paths))
 
 
-def test_repeated_import_ignores_lost_files_and_workers_but_not_corrections(cluster):
+def test_repeated_import_ignores_a_full_cleanup_and_lost_workers_but_not_corrections(cluster):
     records = make_records(9000)
     paths = [cluster.write_import_file(0, 0, f"part-{index}", records) for index in range(2)]
     job_id = cluster.run_json(*IMPORT)["job_id"]

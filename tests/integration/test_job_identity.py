@@ -2,7 +2,9 @@
 
 import pytest
 
+from harness.busy_queue import end_blocking_job, start_blocking_job, start_idle_cluster
 from harness.clients import NamedClient
+from harness.exports import list_export_directories, read_export
 from harness.program import EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.puts import start_stream_put
 from harness.records import assert_same_records, make_records, sort_records
@@ -131,3 +133,26 @@ def test_repeated_sort_is_outdated_by_an_input_that_was_replaced_before_its_remo
     cluster.put_bytes("raw", FEED, "--replace")
     cluster.run("rm", "raw")
     assert "its input raw has been replaced" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_retry_keeps_the_export_of_another_client_with_the_same_job_id(cluster):
+    cluster.put_bytes("base", BASE)
+    cluster.put_bytes("feed", FEED)
+    options = ["--job-id", "export-night", "--retry-failed"]
+    NamedClient(cluster, "writer", "exporter").run("export", "base", "night", *options)
+    cluster.run("export", "feed", "./night", *options, expected_exit_code=EXIT_REFUSED)
+    assert_same_records(read_export(list_export_directories(cluster)), BASE)
+
+
+@pytest.mark.parametrize("job_ids", [["merge.2", "merge"], ["merge", "merge.2"]], ids=["attempt-first", "job-first"])
+def test_retry_under_the_id_of_an_attempt_merges_once(start_cluster, job_ids):
+    cluster = start_idle_cluster(start_cluster)
+    cluster.put_bytes("history", BASE)
+    cluster.put_bytes("feed", FEED)
+    start_blocking_job(cluster)
+    for _ in range(2):
+        cluster.run("cancel", cluster.run_json(*MERGE, "--retry-failed", "--job-id", "merge", "--detach")["job_id"])
+    end_blocking_job(cluster)
+    for job_id in job_ids:
+        assert cluster.run_json(*MERGE, "--retry-failed", "--job-id", job_id)["job_id"] == "merge.3"
+    assert_same_records(cluster.get_bytes("history"), sort_records(BASE + FEED))

@@ -4,7 +4,7 @@ import pytest
 
 from harness.busy_queue import end_blocking_job, start_blocking_job, start_idle_cluster
 from harness.exports import list_export_directories, read_export
-from harness.program import EXIT_NOT_FOUND, EXIT_REFUSED
+from harness.program import EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.puts import start_parity_put, start_stream_put
 from harness.records import assert_same_records, make_records, sort_records
 
@@ -163,3 +163,35 @@ def test_unexport_waits_only_for_an_earlier_export_of_its_directory(busy_cluster
     for job_id in ("export", "unexport"):
         busy_cluster.run("wait", job_id)
     assert list_export_directories(busy_cluster) == []
+
+
+def test_export_does_not_undo_a_later_export_through_a_symbolic_link(busy_cluster):
+    for root in busy_cluster.directory.glob("worker-*/disk-0/export"):
+        (root / "2027").mkdir()
+        (root / "current").symlink_to("2027")
+    submit_job(busy_cluster, "earlier", "export", "history", "2027/night", "--replace")
+    submit_job(busy_cluster, "later", "export", "feed", "current/night", "--replace", "--priority", 5)
+    end_blocking_job(busy_cluster)
+    assert_refused(busy_cluster, "earlier", "holds the export of job later")
+    assert_same_records(read_export(list_export_directories(busy_cluster, "2027/night")), FEED)
+
+
+def test_load_that_keeps_the_partition_bounds_is_no_merge(start_cluster):
+    cluster = start_idle_cluster(start_cluster)
+    put_inputs(cluster)
+    cluster.run("sort", "history", "history", "--replace")
+    start_blocking_job(cluster)
+    submit_job(cluster, "load", "sort", "feed", "history", "--replace", "--partition-like", "history")
+    submit_job(cluster, "merge", *MERGE)
+    cluster.run("cancel", "load")
+    end_blocking_job(cluster)
+    assert_refused(cluster, "merge", "earlier job load")
+
+
+def test_key_must_fit_only_the_awaited_generation(busy_cluster):
+    submit_job(busy_cluster, "load", "generate", "feed", "--records", 10, "--record-size", 200, "--replace")
+    submit_job(busy_cluster, "valid", "sort", "feed", "sorted", "--key", "150:10")
+    submit_job(busy_cluster, "invalid", "sort", "feed", "other", "--key", "250:10")
+    end_blocking_job(busy_cluster)
+    busy_cluster.run("wait", "valid")
+    busy_cluster.run("wait", "invalid", expected_exit_code=EXIT_INVALID_INPUT)

@@ -75,7 +75,7 @@ void GarbageCollector::repeat_tombstone(const std::string& worker, std::uint64_t
 
 void GarbageCollector::reconcile_inventory(const pb::Registration& registration,
                                            const std::function<DatasetPin(std::uint64_t)>& find_dataset) {
-  unsettled_dataset_ids_.erase(registration.worker());
+  unsettled_commands_.erase(registration.worker());
   std::map<std::uint64_t, pb::DatasetCommand> commands;
   const std::size_t repeated_count = std::min(kRepeatedTombstoneCount, tombstone_order_.size());
   for (std::size_t index = tombstone_order_.size() - repeated_count; index < tombstone_order_.size(); ++index) {
@@ -98,24 +98,26 @@ void GarbageCollector::send_command(const std::string& worker, const pb::Dataset
   pb::CoordinatorMessage message;
   *message.add_dataset_commands() = command;
   membership_.send(worker, message);
-  unsettled_dataset_ids_[worker].push_back(command.dataset_id());
+  unsettled_commands_[worker].push_back({command.dataset_id(), term_.get_seconds()});
   last_command_seconds_ = term_.get_seconds();
 }
 
 void GarbageCollector::mark_settled(const std::string& worker, std::uint64_t dataset_id) {
-  const auto entry = unsettled_dataset_ids_.find(worker);
-  if (entry == unsettled_dataset_ids_.end()) return;
+  const auto entry = unsettled_commands_.find(worker);
+  if (entry == unsettled_commands_.end()) return;
   // A worker applies its commands in order, and does not confirm one that has failed.
-  std::deque<std::uint64_t>& dataset_ids = entry->second;
-  const auto settled = std::ranges::find(dataset_ids, dataset_id);
-  if (settled != dataset_ids.end()) dataset_ids.erase(dataset_ids.begin(), settled + 1);
-  if (dataset_ids.empty()) unsettled_dataset_ids_.erase(entry);
+  std::deque<UnsettledCommand>& commands = entry->second;
+  const auto settled = std::ranges::find(commands, dataset_id, &UnsettledCommand::dataset_id);
+  if (settled != commands.end()) commands.erase(commands.begin(), settled + 1);
+  if (commands.empty()) unsettled_commands_.erase(entry);
 }
 
-bool GarbageCollector::is_reclaiming_space() const {
-  const bool is_unsettled = std::ranges::any_of(
-      unsettled_dataset_ids_, [this](const auto& entry) { return membership_.is_connected(entry.first); });
-  return term_.get_seconds() - last_command_seconds_ < (is_unsettled ? kMaxReclaimSeconds : kMinReclaimSeconds);
+bool GarbageCollector::is_reclaiming_space(double max_command_seconds) const {
+  const bool is_unsettled = std::ranges::any_of(unsettled_commands_, [&](const auto& entry) {
+    return membership_.is_connected(entry.first) && entry.second.front().sent_seconds <= max_command_seconds;
+  });
+  return term_.get_seconds() - std::min(last_command_seconds_, max_command_seconds) <
+         (is_unsettled ? kMaxReclaimSeconds : kMinReclaimSeconds);
 }
 
 }  // namespace pipesort::coordinator

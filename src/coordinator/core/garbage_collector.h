@@ -32,11 +32,17 @@ class GarbageCollector {
                            const std::function<DatasetPin(std::uint64_t)>& find_dataset);
   void mark_settled(const std::string& worker, std::uint64_t dataset_id);
 
-  // Returns whether a live worker may be about to report more available bytes.
-  bool is_reclaiming_space() const;
-  bool has_unsettled_command(const std::string& worker) const { return unsettled_dataset_ids_.contains(worker); }
+  // Returns whether a live worker may be about to report more available bytes, because of a command that was sent by
+  // `max_command_seconds` on the job clock.
+  bool is_reclaiming_space(double max_command_seconds) const;
+  bool has_unsettled_command(const std::string& worker) const { return unsettled_commands_.contains(worker); }
 
  private:
+  struct UnsettledCommand {
+    std::uint64_t dataset_id = 0;
+    double sent_seconds = 0;
+  };
+
   void send_command(const std::string& worker, const pb::DatasetCommand& command);
 
   TermState& term_;
@@ -44,8 +50,8 @@ class GarbageCollector {
   std::map<std::uint64_t, pb::Tombstone> tombstones_;
   // Dataset IDs of the tombstones, oldest first.
   std::deque<std::uint64_t> tombstone_order_;
-  // The datasets of the commands that each worker has not confirmed, oldest first.
-  std::map<std::string, std::deque<std::uint64_t>> unsettled_dataset_ids_;
+  // The commands that each worker has not confirmed, oldest first.
+  std::map<std::string, std::deque<UnsettledCommand>> unsettled_commands_;
   double last_command_seconds_ = 0;
 };
 

@@ -36,6 +36,8 @@ class JobContext {
   virtual const std::string& get_requested_job_id() const = 0;
   // The job ID of the latest remembered attempt that had succeeded before this one, or an empty string.
   virtual std::string get_succeeded_attempt_id() const = 0;
+  // The exports that were submitted after this job, and have succeeded.
+  virtual std::vector<std::string> list_later_export_job_ids() const = 0;
   virtual const CoordinatorOptions& get_options() const = 0;
   // The job clock, for timeouts. It is monotonic, and stands still while the coordinator is blocked.
   virtual double get_seconds() const = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <unordered_map>
+#include <unordered_set>
 #include <utility>
 
 #include "util/fingerprint.h"
@@ -21,10 +22,30 @@ std::uint64_t compute_file_fingerprint(const pb::ImportRequest& request, const s
                                          is_shared ? 0 : file.inode(), file.size(), file.mtime_ns(), file.ctime_ns()));
 }
 
+void append_fingerprint(std::uint64_t fingerprint, std::string& bytes) {
+  bytes.append(reinterpret_cast<const char*>(&fingerprint), kFileFingerprintSize);
+}
+
+std::vector<std::uint64_t> parse_fingerprints(const std::string& bytes) {
+  std::vector<std::uint64_t> fingerprints(bytes.size() / kFileFingerprintSize);
+  for (std::size_t index = 0; index < fingerprints.size(); ++index) {
+    std::memcpy(&fingerprints[index], &bytes[index * kFileFingerprintSize], kFileFingerprintSize);
+  }
+  return fingerprints;
+}
+
+// Returns a value for each of `files.fingerprints`. The mirrors of one file have the same.
+std::vector<std::uint64_t> list_source_ids(const pb::SourceFiles& files) {
+  const bool is_mirrored = files.path_fingerprints().size() == files.fingerprints().size();
+  return parse_fingerprints(is_mirrored ? files.path_fingerprints() : files.fingerprints());
+}
+
 std::size_t count_source_files(const pb::Manifest& manifest) {
-  std::size_t byte_count = 0;
-  for (const pb::SourceFiles& files : manifest.source_files()) byte_count += files.fingerprints().size();
-  return byte_count / kFileFingerprintSize;
+  std::unordered_set<std::uint64_t> source_ids;
+  for (const pb::SourceFiles& files : manifest.source_files()) {
+    std::ranges::copy(list_source_ids(files), std::inserter(source_ids, source_ids.end()));
+  }
+  return source_ids.size();
 }
 
 // Returns whether `listings` would have `files` if they existed.
@@ -82,18 +103,19 @@ void set_source_files(const pb::ImportRequest& request, const TaskOutcomes& list
     (*manifest.mutable_header()->mutable_source_fingerprints())[worker] = find_latest_ctime_ns(outcome);
     if (is_shared && worker != listings.begin()->first) continue;
     const std::vector<pb::DiskStatus>& disks = workers.at(worker).disks;
-    std::map<std::uint64_t, std::string> fingerprints_by_disk_id;
+    std::map<std::uint64_t, pb::SourceFiles> files_by_disk_id;
     for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
-      const std::uint64_t fingerprint = compute_file_fingerprint(request, worker, listed);
       const bool has_disk = !is_shared && listed.disk_index() < disks.size();
-      fingerprints_by_disk_id[has_disk ? disks[listed.disk_index()].disk_id() : 0].append(
-          reinterpret_cast<const char*>(&fingerprint), kFileFingerprintSize);
+      pb::SourceFiles& files = files_by_disk_id[has_disk ? disks[listed.disk_index()].disk_id() : 0];
+      append_fingerprint(compute_file_fingerprint(request, worker, listed), *files.mutable_fingerprints());
+      if (request.mode() == pb::ImportRequest::mirrored) {
+        append_fingerprint(compute_fingerprint(listed.relative_path()), *files.mutable_path_fingerprints());
+      }
     }
-    for (auto& [disk_id, fingerprints] : fingerprints_by_disk_id) {
-      pb::SourceFiles& files = *manifest.add_source_files();
+    for (auto& [disk_id, files] : files_by_disk_id) {
       if (!is_shared) files.set_worker(worker);
       files.set_disk_id(disk_id);
-      files.set_fingerprints(std::move(fingerprints));
+      *manifest.add_source_files() = std::move(files);
     }
   }
 }
@@ -111,29 +133,31 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
     }
     return std::nullopt;
   }
-  std::unordered_map<std::uint64_t, bool> is_missing_by_fingerprint;
+  std::unordered_map<std::uint64_t, std::uint64_t> source_ids_by_fingerprint;
+  std::unordered_map<std::uint64_t, bool> is_missing_by_source_id;
   for (const pb::SourceFiles& files : copy.source_files()) {
     const bool is_covered = is_covered_by_listings(files, listings, workers);
-    for (std::size_t end = kFileFingerprintSize; end <= files.fingerprints().size(); end += kFileFingerprintSize) {
-      std::uint64_t fingerprint = 0;
-      std::memcpy(&fingerprint, files.fingerprints().data() + end - kFileFingerprintSize, kFileFingerprintSize);
-      is_missing_by_fingerprint[fingerprint] = is_covered;
+    const std::vector<std::uint64_t> fingerprints = parse_fingerprints(files.fingerprints());
+    const std::vector<std::uint64_t> source_ids = list_source_ids(files);
+    for (std::size_t index = 0; index < fingerprints.size(); ++index) {
+      source_ids_by_fingerprint[fingerprints[index]] = source_ids[index];
+      is_missing_by_source_id.try_emplace(source_ids[index], true).first->second &= is_covered;
     }
   }
   std::string remaining_path;
   for (const auto& [worker, outcome] : listings) {
     for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
-      const auto entry = is_missing_by_fingerprint.find(compute_file_fingerprint(request, worker, listed));
-      if (entry == is_missing_by_fingerprint.end()) return describe_changed_files(worker);
-      entry->second = false;
+      const auto entry = source_ids_by_fingerprint.find(compute_file_fingerprint(request, worker, listed));
+      if (entry == source_ids_by_fingerprint.end()) return describe_changed_files(worker);
+      is_missing_by_source_id.at(entry->second) = false;
       if (remaining_path.empty()) remaining_path = worker + ":" + listed.matched_path();
     }
   }
   const auto missing_count =
-      std::ranges::count_if(is_missing_by_fingerprint, [](const auto& entry) { return entry.second; });
+      std::ranges::count_if(is_missing_by_source_id, [](const auto& entry) { return entry.second; });
   if (missing_count == 0 || remaining_path.empty()) return std::nullopt;
   std::string reason = fmt::format("{} of the file_count={} files that were copied into dataset {} are gone",
-                                   missing_count, is_missing_by_fingerprint.size(), copy.header().name());
+                                   missing_count, is_missing_by_source_id.size(), copy.header().name());
   if (has_other_expectation) return reason;
   throw RefusedError(
       "{}, but others such as {:?} remain; to keep the dataset, delete those too, or to replace it by them, pass "
@@ -144,6 +168,15 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
 void refuse_partial_delivery(const pb::ImportRequest& request, const pb::Manifest& copy,
                              const pb::Manifest& replacement) {
   if (has_expected_count(request)) return;
+  // A copy of release 0.4.1 or an earlier one has no list of its files.
+  const std::uint64_t record_count = replacement.header().tally().record_count();
+  if (copy.source_files().empty() && copy.header().parity_count() > 0 &&
+      record_count < copy.header().tally().record_count()) {
+    throw RefusedError(
+        "dataset {} has record_count={}, but the matching files have only {}; deliver all of the input again, or pass "
+        "the lower count as --expect-records",
+        copy.header().name(), copy.header().tally().record_count(), record_count);
+  }
   if (count_source_files(replacement) >= count_source_files(copy)) return;
   throw RefusedError(
       "dataset {} is a copy of file_count={} files, but only {} match; deliver all of the input again, or pass the "

@@ -25,6 +25,7 @@ class ExportJob final : public Job {
     validate_worker_path("directory", request.directory());
     task_.set_directory(request.directory());
     task_.set_base_job_id(base_job_id);
+    task_.set_dataset(request.name());
     task_.set_mode(request.replace() ? pb::ExportTask::replace : pb::ExportTask::create);
   }
 

@@ -42,6 +42,8 @@ void reset_export_task(const JobContext& context, const ExportLedger& ledger, pb
   marker.set_job_id(context.get_job_id());
   marker.set_requested_job_id(context.get_requested_job_id());
   task.set_succeeded_attempt_id(context.get_succeeded_attempt_id());
+  const std::vector<std::string> later_job_ids = context.list_later_export_job_ids();
+  task.mutable_later_job_ids()->Assign(later_job_ids.begin(), later_job_ids.end());
   *task.mutable_path_prefixes() = context.get_path_prefixes();
   const std::set<std::uint64_t> attempts = ledger.list_unsuccessful_attempts();
   task.mutable_unsuccessful_attempts()->Assign(attempts.begin(), attempts.end());

@@ -143,7 +143,8 @@ class ImportJob final : public Job {
     if (request_.parity()) {
       set_source_files(request_, outcomes, context_.get_workers(), manifest_);
       const ManifestPointer replaced = context_.find_replaced_dataset();
-      if (replaced && replaced->header().requested_job_id() == context_.get_requested_job_id()) {
+      if (replaced && (replaced->header().requested_job_id() == context_.get_requested_job_id() ||
+                       replaced->header().job_id() == context_.get_succeeded_attempt_id())) {
         refuse_partial_delivery(request_, *replaced, manifest_);
       }
       return;

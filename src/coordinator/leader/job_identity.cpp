@@ -51,10 +51,7 @@ bool is_same_command(const pb::JobRecord& earlier, pb::JobRequest request) {
 bool is_repeated_job(const pb::JobRecord& earlier, const pb::JobRequest& request, const std::string& client_name) {
   const pb::JobStatus& status = earlier.status();
   if (!request.retry_failed()) return status.job_id() == request.job_id();
-  // A client may name one attempt, by the ID that it was told.
-  if (get_requested_job_id(earlier) != request.job_id()) {
-    return status.job_id() == request.job_id() && is_same_command(earlier, request);
-  }
+  if (get_requested_job_id(earlier) != request.job_id()) return false;
   return status.submitted_by().empty() || status.submitted_by() == client_name ||
          has_same_output(status.request(), request) || is_same_command(earlier, request);
 }

@@ -145,6 +145,11 @@ std::string JobQueue::submit_job(pb::JobRequest request, const std::string& clie
   if (!std::isfinite(request.deadline_seconds()) || request.deadline_seconds() < 0) {
     throw InvalidInputError("deadline_seconds={} is negative or not finite", request.deadline_seconds());
   }
+  // A client may name one attempt, by the ID that it was told.
+  if (const pb::JobRecord* named = find_record(request.job_id());
+      request.retry_failed() && named != nullptr && is_same_command(*named, request)) {
+    request.set_job_id(get_requested_job_id(*named));
+  }
   const std::vector<const pb::JobRecord*> attempts = list_attempts(request, client_name);
   const pb::JobRecord* succeeded = nullptr;
   for (const pb::JobRecord* attempt : attempts) {

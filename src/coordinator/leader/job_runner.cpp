@@ -25,8 +25,6 @@ constexpr double kMinRecordIntervalSeconds = 5;
 constexpr double kRecordIntervalFraction = 0.02;
 // Progress reaches 1 only with the commit.
 constexpr double kMaxProgress = 0.99;
-// A job that lacks space blocks those behind it, and a busy cluster is always deleting some files.
-constexpr double kMaxShortageSeconds = 60;
 
 pb::MemoryBudget make_empty_budget() {
   pb::MemoryBudget budget;
@@ -85,6 +83,18 @@ JobRunner::~JobRunner() { cluster_.space.release_space(record_.status().job_id()
 
 const std::string& JobRunner::get_requested_job_id() const { return coordinator::get_requested_job_id(record_); }
 
+std::vector<std::string> JobRunner::list_later_export_job_ids() const {
+  std::vector<std::string> job_ids;
+  for (const std::string& job_id : cluster_.history.get_job_ids()) {
+    const pb::JobRecord& other = *cluster_.history.find_record(job_id);
+    if (other.sequence() > record_.sequence() && other.status().state() == pb::JobStatus::succeeded &&
+        other.status().request().has_export_()) {
+      job_ids.push_back(job_id);
+    }
+  }
+  return job_ids;
+}
+
 void JobRunner::stage_earlier_outcome(const pb::JobRecord& earlier) {
   if (!apply_earlier_outcome(earlier, record_)) return;
   if (!is_running()) pin_inputs();
@@ -117,6 +127,9 @@ void JobRunner::validate_request() {
   if (!has_all_inputs(record_)) return;
   try {
     record_prediction(*make_job({}));
+  } catch (const InvalidInputError&) {
+    // A key may fit the generation that an earlier job has yet to write. update_names() repeats the validation.
+    if (!has_pending_input(record_) || get_request().has_export_()) throw;
   } catch (const std::logic_error& error) {
     throw make_internal_error(error);
   }
@@ -187,8 +200,8 @@ bool JobRunner::try_wait_for_space(bool may_wait_for_space) {
     return true;
   }
   if (!shortage_seconds_) shortage_seconds_ = get_seconds();
-  return !exceeds_capacity_ && cluster_.collector.is_reclaiming_space() &&
-         get_seconds() - *shortage_seconds_ < kMaxShortageSeconds;
+  // The job blocks those behind it, and a busy cluster is always deleting some files, so later deletions do not count.
+  return !exceeds_capacity_ && cluster_.collector.is_reclaiming_space(*shortage_seconds_);
 }
 
 void JobRunner::resume(pb::SortProgress progress) {

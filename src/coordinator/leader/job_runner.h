@@ -70,9 +70,6 @@ class JobRunner final : public ResumableJobContext {
   // The job has preempted another, and still waits for that budget.
   bool is_urgent() const { return is_urgent_ && is_waiting_for_budget(); }
   void mark_urgent() { is_urgent_ = true; }
-  // The job could have started, but for a running job that excludes it.
-  bool was_excluded() const { return was_excluded_; }
-  void mark_excluded() { was_excluded_ = true; }
   void request_requeue(const std::string& event_kind, const std::string& message);
   // The caller must call requeue(), and replace this object by one that is constructed from get_record().
   bool needs_requeue() const { return needs_requeue_ && !is_finished(); }
@@ -89,6 +86,7 @@ class JobRunner final : public ResumableJobContext {
   const std::string& get_job_id() const override { return record_.status().job_id(); }
   const std::string& get_requested_job_id() const override;
   std::string get_succeeded_attempt_id() const override { return record_.succeeded_attempt_id(); }
+  std::vector<std::string> list_later_export_job_ids() const override;
   const CoordinatorOptions& get_options() const override { return term_.options; }
   double get_seconds() const override { return term_.get_seconds(); }
   std::uint64_t generate_id() override { return term_.environment.generate_id(); }
@@ -187,7 +185,6 @@ class JobRunner final : public ResumableJobContext {
   std::optional<double> shortage_seconds_;
   bool is_suspending_ = false;
   bool is_urgent_ = false;
-  bool was_excluded_ = false;
   bool needs_requeue_ = false;
   std::string staged_phase_;
   std::vector<DatasetPin> pins_;

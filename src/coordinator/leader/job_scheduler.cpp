@@ -76,7 +76,7 @@ void JobScheduler::sort_by_rank() {
       const std::string prefix = get_export_path_prefix(request);
       for (const auto& [later_prefix, later_job] : later_jobs_by_prefix) {
         if (!may_overlap(prefix, later_prefix)) continue;
-        jobs_behind_exports_.insert(later_job);
+        earlier_exports_[later_job] = *job;
         rank = std::max(rank, ranks_.at(later_job));
       }
       later_jobs_by_prefix[prefix] = *job;
@@ -93,17 +93,22 @@ void JobScheduler::sort_by_rank() {
 }
 
 bool JobScheduler::is_waiting_for_earlier_job(const JobRunner& job) const {
-  return job.has_pending_names() || jobs_behind_exports_.contains(&job);
+  return job.has_pending_names() || earlier_exports_.contains(&job);
+}
+
+bool JobScheduler::needs_main_pool(const JobRunner& job) const {
+  return job.is_waiting_for_budget() && !job.get_reserve_demand(reserve_bytes_);
 }
 
 bool JobScheduler::is_excluded(const JobRunner& job) const {
-  bool is_ahead = true;
-  return std::ranges::any_of(jobs_, [&](const JobRunner* other) {
-    is_ahead &= other != &job;
-    // Otherwise jobs that overlap each other would exclude that one forever.
-    const bool has_precedence = is_ahead && other->was_excluded() && !other->is_finished();
-    return (other->is_running() || has_precedence) && are_exclusive(job.get_request(), other->get_request());
-  });
+  const auto excludes_job = [&](const JobRunner* other) {
+    return other->is_running() && are_exclusive(job.get_request(), other->get_request());
+  };
+  // Otherwise jobs that overlap each other would keep that one from starting forever.
+  const auto has_precedence = [&](const JobRunner* other) {
+    return are_exclusive(job.get_request(), other->get_request()) || (needs_main_pool(job) && needs_main_pool(*other));
+  };
+  return std::ranges::any_of(jobs_, excludes_job) || std::ranges::any_of(excluded_jobs_, has_precedence);
 }
 
 bool JobScheduler::is_eligible(const JobRunner& job) const {
@@ -111,12 +116,15 @@ bool JobScheduler::is_eligible(const JobRunner& job) const {
   return !job.is_finished() && !is_waiting_for_earlier_job(job) && !is_excluded(job);
 }
 
-void JobScheduler::record_exclusion(JobRunner& job) const {
-  if (job.is_running() || job.is_finished() || job.was_excluded() || is_waiting_for_earlier_job(job)) return;
+void JobScheduler::record_exclusion(const JobRunner& job) {
+  // Repairs exclude only each other, so they leave gaps.
+  if (job.is_running() || job.is_finished() || job.get_request().has_repair() || is_waiting_for_earlier_job(job))
+    return;
   const JobRunner* const holder = find_main_holder();
-  if (!job.is_waiting_for_budget() || (holder != nullptr && are_exclusive(job.get_request(), holder->get_request())) ||
-      find_free_budget(job, job.get_reserve_demand(reserve_bytes_))) {
-    job.mark_excluded();
+  const bool follows_holder =
+      !is_main_blocked_ && holder != nullptr && are_exclusive(job.get_request(), holder->get_request());
+  if (!job.is_waiting_for_budget() || follows_holder || find_free_budget(job, job.get_reserve_demand(reserve_bytes_))) {
+    excluded_jobs_.push_back(&job);
   }
 }
 
@@ -136,9 +144,8 @@ JobRunner* JobScheduler::find_main_holder() const {
 }
 
 bool JobScheduler::is_large_job_waiting() const {
-  return std::ranges::any_of(jobs_, [this](const JobRunner* job) {
-    return job->is_waiting_for_budget() && !job->get_reserve_demand(reserve_bytes_) && is_eligible(*job);
-  });
+  return std::ranges::any_of(jobs_,
+                             [this](const JobRunner* job) { return needs_main_pool(*job) && is_eligible(*job); });
 }
 
 std::optional<pb::MemoryBudget> JobScheduler::find_free_budget(const JobRunner& job,
@@ -217,6 +224,9 @@ std::map<const JobRunner*, JobRunner*> JobScheduler::find_next_jobs() const {
     JobRunner* next_job = job->is_waiting_for_budget() && is_eligible(*job) ? job : nullptr;
     for (const std::string& name : job->get_record().pending_names()) {
       if (next_job == nullptr && next_jobs_by_output.contains(name)) next_job = next_jobs_by_output.at(name);
+    }
+    if (next_job == nullptr && earlier_exports_.contains(job) && next_jobs.contains(earlier_exports_.at(job))) {
+      next_job = next_jobs.at(earlier_exports_.at(job));
     }
     if (next_job == nullptr) continue;
     next_jobs[job] = next_job;

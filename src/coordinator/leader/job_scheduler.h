@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "coordinator/leader/job_runner.h"
@@ -29,10 +28,11 @@ class JobScheduler {
  private:
   void sort_by_rank();
   bool is_waiting_for_earlier_job(const JobRunner& job) const;
+  bool needs_main_pool(const JobRunner& job) const;
   bool is_excluded(const JobRunner& job) const;
   bool is_eligible(const JobRunner& job) const;
-  // Marks a job that is not eligible, if only jobs that exclude it keep it from starting.
-  void record_exclusion(JobRunner& job) const;
+  // Adds a job that is not eligible to excluded_jobs_, if only jobs that exclude it keep it from starting.
+  void record_exclusion(const JobRunner& job);
   std::optional<pb::MemoryBudget> find_free_budget(const JobRunner& job, std::optional<std::size_t> demand_bytes) const;
   // Returns a job of lower rank without which `job` could run, or null.
   JobRunner* choose_victim(const JobRunner& job) const;
@@ -48,8 +48,10 @@ class JobScheduler {
   std::vector<JobRunner*> jobs_;
   // The highest priority among each job and those that wait for it.
   std::map<const JobRunner*, std::int32_t> ranks_;
-  // The exports and unexports whose directory an earlier job may change.
-  std::set<const JobRunner*> jobs_behind_exports_;
+  // For an export or unexport: an earlier job that may change its directory.
+  std::map<const JobRunner*, const JobRunner*> earlier_exports_;
+  // They keep their turn against the jobs that are later in the order.
+  std::vector<const JobRunner*> excluded_jobs_;
   const std::size_t reserve_bytes_;
   // A job that is earlier in the order waits for this pool.
   bool is_main_blocked_ = false;

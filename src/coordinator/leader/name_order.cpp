@@ -14,8 +14,9 @@ bool is_input_name(const RequestNames& names, const std::string& name) {
   return std::ranges::count(names.inputs, name) > 0;
 }
 
-bool is_updated_in_place(const RequestNames& names, const std::string& name) {
-  return name == names.output && is_input_name(names, name);
+// Whether the job's output has the records of the generation that it replaces, and not only its partition bounds.
+bool is_in_place_sort(const pb::JobRequest& request) {
+  return request.has_sort() && std::ranges::count(list_inputs(request.sort()), request.sort().output()) > 0;
 }
 
 bool is_pending_name(const pb::JobRecord& record, const std::string& name) {
@@ -31,7 +32,7 @@ bool is_awaited_writer(const pb::JobRecord& writer, const std::string& name, con
 // A merge into a history does not depend on the success of the merges before it.
 bool is_required_writer(const pb::JobRecord& writer, const std::string& name, const RequestNames& names) {
   return is_awaited_writer(writer, name, names) &&
-         !(is_updated_in_place(names, name) && is_updated_in_place(get_record_names(writer), name));
+         !(name == names.output && is_in_place_sort(writer.status().request()));
 }
 
 void bind_name(const RequestNames& names, const std::string& name, std::uint64_t dataset_id, pb::JobRecord& record) {
@@ -122,6 +123,11 @@ bool update_pending_names(const NameWriters& earlier_writers, pb::JobRecord& rec
   if (first_bound == pending_names.end()) return false;
   pending_names.erase(first_bound, pending_names.end());
   return true;
+}
+
+bool has_pending_input(const pb::JobRecord& record) {
+  return std::ranges::any_of(get_record_names(record).inputs,
+                             [&](const std::string& name) { return is_pending_name(record, name); });
 }
 
 bool has_all_inputs(const pb::JobRecord& record) {

@@ -13,8 +13,6 @@ using Reason = std::optional<std::string>;
 // A submitter that is still there repeats its call within these times.
 constexpr double kPendingExpirySeconds = 15;
 constexpr double kFinishedExpirySeconds = 1;
-// An import root counts as hung once no listing of a check has advanced for this long.
-constexpr double kListingTimeoutSeconds = 20;
 
 std::uint64_t get_source_fingerprint(const pb::DatasetHeader& header, const std::string& worker) {
   const auto entry = header.source_fingerprints().find(worker);
@@ -249,62 +247,26 @@ ResultChecker::Check& ResultChecker::start_check(const CheckKey& key, const pb::
   TaskSpecs specs = plan_tasks(job);
   Check& check = checks_[key];
   check.job_id = job.status().job_id();
-  check.needs_all_answers = !job.status().request().import().parity();
-  check.progress_seconds = cluster_.term.get_seconds();
   for (auto& [worker, dataset_spec] : specs) {
-    check.outcomes[worker].spec = std::move(dataset_spec);
-    start_task(key, worker, pb::MemoryBudget::none);
+    pb::TaskSpec spec;
+    spec.set_job_id(check.job_id);
+    *spec.mutable_dataset() = check.outcomes[worker].spec = std::move(dataset_spec);
+    check.running_task_ids.insert(
+        cluster_.tasks.start_task(cluster_.term.environment.generate_id(), worker, std::move(spec),
+                                  std::bind_front(&ResultChecker::handle_report, this, key, worker)));
   }
   return check;
 }
 
-void ResultChecker::start_task(const CheckKey& key, const std::string& worker, pb::MemoryBudget::Pool pool) {
-  Check& check = checks_.at(key);
-  pb::TaskSpec spec;
-  spec.set_job_id(check.job_id);
-  spec.mutable_budget()->set_pool(pool);
-  *spec.mutable_dataset() = check.outcomes.at(worker).spec;
-  check.running_task_ids.insert(
-      cluster_.tasks.start_task(cluster_.term.environment.generate_id(), worker, std::move(spec),
-                                std::bind_front(&ResultChecker::handle_report, this, key, worker)));
-}
-
 void ResultChecker::handle_report(const CheckKey& key, const std::string& worker, const pb::TaskReport& report) {
+  if (report.state() == pb::TaskReport::running) return;
   Check& check = checks_.at(key);
-  pb::TaskReport& latest_report = check.outcomes.at(worker).report;
-  const bool has_ended = report.state() != pb::TaskReport::running;
-  if (has_ended || report.processed_bytes() != latest_report.processed_bytes()) {
-    check.progress_seconds = cluster_.term.get_seconds();
-  }
-  latest_report = report;
-  if (report.failure().cause() == pb::TaskFailure::needs_main_pool) {
-    // The worker has many matching files, and its wait for memory must not be taken for a hung root.
-    check.needs_all_answers = true;
-    start_task(key, worker, pb::MemoryBudget::main);
-  }
-  if (has_ended) end_task(check, report.task_id());
-}
-
-void ResultChecker::end_task(Check& check, TaskId task_id) {
-  check.running_task_ids.erase(task_id);
-  cluster_.tasks.release_task(task_id);
+  check.outcomes.at(worker).report = report;
+  check.running_task_ids.erase(report.task_id());
+  cluster_.tasks.release_task(report.task_id());
   if (!check.running_task_ids.empty()) return;
   check.expiry_seconds = cluster_.term.get_seconds() + kFinishedExpirySeconds;
   cluster_.term.environment.notify_job_changed(check.job_id);
-}
-
-void ResultChecker::end_hung_listings(Check& check) {
-  if (check.needs_all_answers || check.running_task_ids.empty() ||
-      cluster_.term.get_seconds() - check.progress_seconds < kListingTimeoutSeconds) {
-    return;
-  }
-  for (const auto& [worker, outcome] : check.outcomes) {
-    if (outcome.report.state() != pb::TaskReport::running) continue;
-    cluster_.term.record_event(check.job_id, "listing_timeout",
-                               fmt::format("worker {} has not listed its input files within timeout_seconds={}", worker,
-                                           kListingTimeoutSeconds));
-  }
-  while (!check.running_task_ids.empty()) end_task(check, *check.running_task_ids.begin());
 }
 
 bool ResultChecker::is_pending(const pb::JobRequest& request) const {
@@ -314,8 +276,7 @@ bool ResultChecker::is_pending(const pb::JobRequest& request) const {
 
 void ResultChecker::handle_tick() {
   std::vector<CheckKey> expired_keys;
-  for (auto& [key, check] : checks_) {
-    end_hung_listings(check);
+  for (const auto& [key, check] : checks_) {
     if (check.expiry_seconds < cluster_.term.get_seconds()) expired_keys.push_back(key);
   }
   for (const CheckKey& key : expired_keys) erase_check(key);

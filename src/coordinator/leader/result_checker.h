@@ -37,9 +37,6 @@ class ResultChecker {
     std::string job_id;
     std::set<TaskId> running_task_ids;
     TaskOutcomes outcomes;
-    bool needs_all_answers = true;
-    // When a task last advanced.
-    double progress_seconds = 0;
     double expiry_seconds = 0;
   };
 
@@ -48,10 +45,7 @@ class ResultChecker {
   std::optional<std::string> check_outcomes(const pb::JobRecord& job, const pb::JobRequest& request,
                                             TaskOutcomes outcomes) const;
   Check& start_check(const CheckKey& key, const pb::JobRecord& job);
-  void start_task(const CheckKey& key, const std::string& worker, pb::MemoryBudget::Pool pool);
   void handle_report(const CheckKey& key, const std::string& worker, const pb::TaskReport& report);
-  void end_task(Check& check, TaskId task_id);
-  void end_hung_listings(Check& check);
   void erase_check(const CheckKey& key);
 
   ClusterState& cluster_;

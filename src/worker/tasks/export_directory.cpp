@@ -82,8 +82,10 @@ std::optional<pb::ExportMarker> ExportDirectory::find_confirmed_marker() const {
 bool ExportDirectory::may_replace(const pb::ExportMarker& marker) const {
   if (task_->mode() != pb::ExportTask::create) return true;
   if (task_->base_job_id().empty()) return false;
-  if (!marker.requested_job_id().empty()) return marker.requested_job_id() == task_->base_job_id();
-  return marker.job_id() == task_->base_job_id() || marker.job_id() == task_->succeeded_attempt_id();
+  if (!marker.job_id().empty() && marker.job_id() == task_->succeeded_attempt_id()) return true;
+  // Another client may have used the same ID, so a job that the coordinator has not recognized needs the same dataset.
+  const std::string& requested_job_id = marker.requested_job_id().empty() ? marker.job_id() : marker.requested_job_id();
+  return requested_job_id == task_->base_job_id() && marker.dataset() == task_->dataset();
 }
 
 bool ExportDirectory::may_remove() const {
@@ -121,6 +123,10 @@ pb::DatasetTaskResult ExportDirectory::inspect() const {
   if (const std::optional<pb::ExportMarker> marker = find_confirmed_marker()) {
     if (!may_replace(*marker)) {
       throw RefusedError("export directory {} already holds a completed export; --replace replaces it", path_.string());
+    }
+    if (std::ranges::count(task_->later_job_ids(), marker->job_id()) > 0) {
+      throw RefusedError("export directory {} holds the export of job {}, which was submitted after this job",
+                         path_.string(), marker->job_id());
     }
     result.add_export_ids(get_export_id(*marker));
   }

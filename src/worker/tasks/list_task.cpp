@@ -116,7 +116,7 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   Mutex mutex;
   const auto reserve_memory = [&](std::size_t size) {
     run.get_context().heap->add_bytes(size, stop);
-    // Each directory entry and each file counts as progress, which tells a slow root from a hung one.
+    // Each directory entry and each file counts as progress.
     run.add_processed_bytes(size);
   };
   pb::DatasetTaskResult result;
