@@ -9,6 +9,10 @@
 // How the parity groups of a set of nodes lie in their racks.
 namespace pipesort::plan {
 
+// The replicas of a larger rack stay in it, because the others would get too many. This leaves two equal racks some
+// room for lost nodes.
+inline constexpr double kMaxReplicatedRackFraction = 0.6;
+
 struct NodeLocation {
   std::string_view failure_domain;
   // Empty if unknown.

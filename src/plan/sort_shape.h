@@ -29,6 +29,10 @@ struct SortShape {
   // The part of the records that is in inputs which are sorted by the job's key already, and the number of these.
   double presorted_fraction = 0;
   std::uint32_t presorted_input_count = 1;
+  // The lost nodes for whose recovery the sort reserves space. Zero once it has been admitted.
+  std::uint32_t covered_loss_count = 0;
+  // The range of a lost node goes to one other node as a whole.
+  bool has_prescribed_ranges = false;
 
   // Size of one replica of the input or output.
   double get_bytes() const { return static_cast<double>(record_count) * record_size; }

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
+#include "plan/parity_settings.h"
 #include "record/sort_key.h"
+#include "storage/parity/codec.h"
 #include "util/error.h"
 
 namespace pipesort::plan {
@@ -23,7 +26,46 @@ double get_disk_bytes_per_record(const SortShape& shape) {
   return (shape.record_size * shape.get_output_disk_factor() + record::kOrdinalSize) * kFormatOverheadFactor;
 }
 
+// Returns the most bytes that a node stores during a recovery, for each record of its planned range. The parity from
+// before a loss stays until the commit, beside that which is encoded again.
+double get_recovery_bytes_per_record(const SortShape& shape, std::uint32_t node_count) {
+  SortShape remaining = shape;
+  double max_bytes = 0;
+  double earlier_parity_factor = shape.output_parity_fraction;
+  for (std::uint32_t loss_count = 1; loss_count <= std::min(shape.covered_loss_count, node_count - 1); ++loss_count) {
+    const std::uint32_t remaining_count = node_count - loss_count;
+    double range_factor = static_cast<double>(node_count) / remaining_count;
+    if (shape.has_prescribed_ranges) range_factor = std::ceil(range_factor);
+    remaining.output_replica_count = std::min(shape.output_replica_count, remaining_count);
+    if (shape.has_output_parity) {
+      remaining.output_parity_fraction = std::min(
+          remaining_count - 1.0, std::max(shape.output_parity_fraction, estimate_parity_fraction(remaining_count)));
+    }
+    const double affected_fraction =
+        std::min(1.0, static_cast<double>(loss_count * storage::kMaxRingDomainCount) / node_count);
+    max_bytes = std::max(max_bytes, range_factor * get_disk_bytes_per_record(remaining) +
+                                        affected_fraction * earlier_parity_factor * shape.record_size);
+    earlier_parity_factor = range_factor * remaining.output_parity_fraction;
+  }
+  return max_bytes;
+}
+
 }  // namespace
+
+std::uint32_t count_survivable_losses(const SortShape& shape, std::span<const NodeLocation> nodes) {
+  const bool has_parity = shape.input_column_count > 0;
+  std::uint32_t loss_count = has_parity || shape.input_replica_count > 2 ? storage::kMaxParityCount : 1;
+  std::map<std::string_view, std::uint32_t> rack_sizes;
+  for (const NodeLocation& node : nodes) ++rack_sizes[node.rack];
+  if (rack_sizes.size() > 1 && !rack_sizes.contains("") &&
+      (shape.input_replica_count > 1 || (has_parity && can_spread_over_racks(nodes)))) {
+    for (const auto& [rack, size] : rack_sizes) {
+      if (size <= kMaxReplicatedRackFraction * static_cast<double>(nodes.size()))
+        loss_count = std::max(loss_count, size);
+    }
+  }
+  return loss_count;
+}
 
 SpaceReservation compute_space_reservation(const SortShape& shape, std::uint32_t node_count, double range_fraction) {
   shape.validate();
@@ -36,7 +78,9 @@ SpaceReservation compute_space_reservation(const SortShape& shape, std::uint32_t
   const auto total_count = static_cast<double>(shape.record_count);
   const double planned_count = total_count * range_fraction * kImbalanceFactor * recovery_factor;
   const double record_count = std::min(total_count, std::ceil(planned_count + kMinRangeBytes / shape.record_size));
-  const auto record_bytes = static_cast<std::uint64_t>(std::ceil(record_count * get_disk_bytes_per_record(shape)));
+  const auto record_bytes = static_cast<std::uint64_t>(std::ceil(
+      std::max(record_count * get_disk_bytes_per_record(shape),
+               total_count * range_fraction * kImbalanceFactor * get_recovery_bytes_per_record(shape, node_count))));
   return {.bytes = record_bytes + kFixedOverheadBytes,
           .max_output_record_count = static_cast<std::uint64_t>(record_count)};
 }

@@ -2,17 +2,22 @@
 
 #include <cstdint>
 
+#include "plan/rack_layout.h"
 #include "plan/sort_shape.h"
 
 namespace pipesort::plan {
 
 // Disk space that one node needs for a sort, on all its disks together.
 struct SpaceReservation {
-  // Covers runs, output replicas, an uneven split, and one recovery round after the loss of one node.
+  // Covers runs, output replicas, an uneven split, a share of one lost node's range, and the whole recovery from
+  // SortShape::covered_loss_count lost nodes.
   std::uint64_t bytes = 0;
   // The largest range that fits in `bytes`, for pb::RoundSpec. In a recovery round it also bounds the node's new range.
   std::uint64_t max_output_record_count = 0;
 };
+
+// Returns how many of `nodes` a sort survives the loss of: one, two if its input does, or a rack if its input does.
+std::uint32_t count_survivable_losses(const SortShape& shape, std::span<const NodeLocation> nodes);
 
 // `range_fraction`, in (0, 1], is the share of the records that the node is meant to receive: 1 / node_count on equal
 // hardware. Consumed runs are released during the merge, so runs and output do not add up.

@@ -34,7 +34,7 @@ std::optional<pb::StoredCalibration> read_calibration(const io::Disk& disk) {
 HardwareStore::HardwareStore(const WorkerConfig& config, io::DiskSet& disks, MemoryArena& arena,
                              const std::stop_token& stop)
     : disks_(disks) {
-  hardware_.set_memory_bytes(config.memory_bytes);
+  hardware_.set_memory_bytes(get_plannable_memory_bytes(config));
   hardware_.set_thread_count(config.thread_count);
   hardware_.set_uses_tls(net::is_tls_required(config.advertised_address.host, config.force_tls));
   if (!load_calibration()) {

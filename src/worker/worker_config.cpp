@@ -88,6 +88,13 @@ std::vector<io::DiskOptions> load_disks(const ConfigTable& table, const ConfigTa
 
 }  // namespace
 
+std::uint64_t get_plannable_memory_bytes(const WorkerConfig& config) {
+  constexpr std::size_t kCoveredDiskCount = 4;
+  constexpr std::uint64_t kDiskOverheadBytes = kMiB;
+  const std::uint64_t overhead_bytes = subtract_saturating(config.disks.size(), kCoveredDiskCount) * kDiskOverheadBytes;
+  return config.memory_bytes - std::min(overhead_bytes, config.memory_bytes - plan::kMinWorkerMemoryBytes);
+}
+
 WorkerConfig load_worker_config(const std::filesystem::path& path) {
   const ConfigTable table = io::load_config_file(path);
   const ConfigTable emulation = table.get_table("emulation");

@@ -37,6 +37,10 @@ struct WorkerConfig {
   std::string log_level;
 };
 
+// Returns config.memory_bytes without what the threads and lookup reserves of more than four disks take. The planner's
+// allowance for the process covers only four.
+std::uint64_t get_plannable_memory_bytes(const WorkerConfig& config);
+
 // Throws InvalidInputError.
 WorkerConfig load_worker_config(const std::filesystem::path& path);
 

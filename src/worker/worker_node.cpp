@@ -25,7 +25,7 @@ std::vector<std::filesystem::path> list_usable_directories(const io::DiskSet& di
 WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop_token& stop)
     : config_(std::move(config)),
       incarnation_(generate_random_id()),
-      arena_(std::make_shared<MemoryArena>(plan::get_arena_bytes(config_.memory_bytes))),
+      arena_(std::make_shared<MemoryArena>(plan::get_arena_bytes(get_plannable_memory_bytes(config_)))),
       transport_({.credentials = net::load_credentials(config_.credentials_directory),
                   .listen_address = config_.listen_address,
                   .force_tls = config_.force_tls,

@@ -3,6 +3,7 @@
 import re
 import resource
 
+import pytest
 from harness.program import EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 
@@ -35,6 +36,21 @@ def test_peak_rss_of_a_spilling_sort_stays_within_the_memory_setting(start_clust
     cluster.run("generate", "input", "--records", 3_000_000, "--replicas", 2)
     status = cluster.run_json("sort", "input", "output", "--replicas", 2)
     assert max(node["peak_rss_bytes"] for node in status["nodes"]) <= 64 << 20
+
+
+@pytest.mark.parametrize(
+    "memory_mib, disk_count",
+    [
+        (64, 4),
+        (96, 24),
+        pytest.param(48, 16, marks=pytest.mark.xfail(strict=True, reason="the smallest arena leaves too little")),
+    ],
+)
+def test_peak_rss_allows_for_the_number_of_disks(start_cluster, memory_mib, disk_count):
+    cluster = start_cluster(nodes=3, disks=disk_count, memory=f"{memory_mib}MiB", tls=True)
+    cluster.run("generate", "input", "--records", 3_000_000)
+    status = cluster.run_json("sort", "input", "output")
+    assert max(node["peak_rss_bytes"] for node in status["nodes"]) <= memory_mib << 20
 
 
 def test_peak_rss_excludes_the_process_that_started_the_worker(start_cluster):

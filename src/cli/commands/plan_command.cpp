@@ -9,6 +9,7 @@
 #include "plan/parity_settings.h"
 #include "plan/profiles.h"
 #include "plan/rack_layout.h"
+#include "plan/space.h"
 #include "record/sort_key.h"
 #include "util/concurrency/wait.h"
 #include "util/error.h"
@@ -143,6 +144,7 @@ void run_plan(Context& context, PlanArguments arguments) {
   }
   resolve_protection(arguments, nodes.size(), shape);
   if (arguments.has_input_parity) plan::assume_input_parity(nodes, shape);
+  shape.covered_loss_count = plan::count_survivable_losses(shape, locations);
   shape = plan::choose_rack_local_parity(nodes, locations, shape, arguments.scenario).value_or(shape);
   pb::Prediction prediction = plan::predict_sort(nodes, shape, arguments.scenario);
   prediction.set_is_rack_local(shape.is_protection_inside_racks);

@@ -33,6 +33,12 @@ struct FileSystemDemand {
   std::uint64_t get_available_bytes(const DiskDemand& demand) const {
     return demand.get_disk().available_bytes() - std::min(demand.get_disk().available_bytes(), reserved_bytes);
   }
+
+  double get_space_factor() const {
+    std::uint64_t available_bytes = UINT64_MAX;
+    for (const DiskDemand& demand : disks) available_bytes = std::min(available_bytes, get_available_bytes(demand));
+    return static_cast<double>(available_bytes) / static_cast<double>(required_bytes);
+  }
 };
 
 // Host and file system ID.
@@ -128,12 +134,19 @@ DiskIdSet SpaceLedger::find_full_disks(const std::string& job_id, const SpacePla
 double SpaceLedger::get_space_factor(const std::string& job_id, const SpaceRequirement& requirement) const {
   double factor = std::numeric_limits<double>::infinity();
   for (const auto& [key, file_system] : group_demands(workers_, reservations_, job_id, requirement)) {
-    for (const DiskDemand& demand : file_system.disks) {
-      factor = std::min(factor, static_cast<double>(file_system.get_available_bytes(demand)) /
-                                    static_cast<double>(file_system.required_bytes));
-    }
+    factor = std::min(factor, file_system.get_space_factor());
   }
   return factor;
+}
+
+SpaceRequirement SpaceLedger::limit_to_available_space(const std::string& job_id, SpaceRequirement requirement) const {
+  for (const auto& [key, file_system] : group_demands(workers_, reservations_, job_id, requirement)) {
+    const double factor = std::min(1.0, file_system.get_space_factor());
+    for (const DiskDemand& demand : file_system.disks)
+      requirement[demand.worker->name][demand.disk_index] =
+          static_cast<std::uint64_t>(factor * static_cast<double>(demand.bytes));
+  }
+  return requirement;
 }
 
 }  // namespace pipesort::coordinator

@@ -37,6 +37,9 @@ class SpaceLedger {
   // Returns the largest factor by which `requirement` could be multiplied and still fit; infinite if it is empty.
   double get_space_factor(const std::string& job_id, const SpaceRequirement& requirement) const;
 
+  // Returns `requirement`, lowered on each file system to what fits there.
+  SpaceRequirement limit_to_available_space(const std::string& job_id, SpaceRequirement requirement) const;
+
  private:
   const WorkerMap& workers_;
   std::map<std::string, SpaceRequirement> reservations_;

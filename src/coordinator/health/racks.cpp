@@ -22,13 +22,11 @@ bool can_parity_survive_rack_loss(const WorkerMap& workers) {
 }
 
 bool can_replicas_cross_racks(std::span<const std::string_view> node_racks) {
-  // The other racks would get too many replicas of a larger one. This leaves two equal racks some room for lost nodes.
-  constexpr double kMaxRackFraction = 0.6;
   std::map<std::string_view, double> node_counts;
   double max_count = 0;
   for (const std::string_view rack : node_racks) max_count = std::max(max_count, ++node_counts[rack]);
   return node_counts.size() > 1 && !node_counts.contains("") &&
-         max_count <= kMaxRackFraction * static_cast<double>(node_racks.size());
+         max_count <= plan::kMaxReplicatedRackFraction * static_cast<double>(node_racks.size());
 }
 
 std::string get_relay_location(const WorkerInfo& worker) {

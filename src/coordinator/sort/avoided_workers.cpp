@@ -37,7 +37,9 @@ std::set<std::string> choose_avoided_workers(const SortParameters& parameters, c
     names.insert(worker->name);
     const std::vector<const WorkerInfo*> others = list_other_workers(workers, names);
     if (count_failure_domains(others) < min_domain_count ||
-        !has_space_for_sort(parameters, others, ledger, job_id, count_finished_records(progress))) {
+        !has_space_for_sort(
+            parameters, others, ledger, job_id,
+            progress.round_count() > 0 ? std::optional(count_finished_records(progress)) : std::nullopt)) {
       names.erase(worker->name);
     }
   }

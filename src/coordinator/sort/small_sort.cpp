@@ -28,7 +28,9 @@ plan::RoundShape make_largest_shape(const plan::SortShape& shape, std::span<cons
           .output_replica_count = shape.output_replica_count,
           .parity_unit_bytes = unit_record_count * shape.record_size,
           .input_unit_bytes = shape.input_unit_bytes,
-          .has_rebuilt_input = shape.input_unit_bytes > 0};
+          .has_rebuilt_input = shape.input_unit_bytes > 0,
+          .has_input_replicas = shape.has_protected_input(),
+          .may_reread = shape.exchange_route == pb::ExchangeRoute::deferred};
 }
 
 bool fits_in_budget(const pb::NodeHardware& hardware, const plan::RoundShape& shape) {

@@ -11,6 +11,7 @@
 #include "coordinator/sort/inherited_order.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "plan/cost_model.h"
+#include "plan/node_model.h"
 #include "plan/parity_settings.h"
 #include "plan/space.h"
 #include "storage/parity/codec.h"
@@ -46,9 +47,51 @@ bool resolve_parity(const pb::SortRequest& request, std::uint32_t input_replica_
                               plan::is_parity_default(input_replica_count, count_known_failure_domains(workers)));
 }
 
+// Returns the shape of the records that are left to write.
+plan::SortShape get_unfinished_shape(const SortParameters& parameters, WorkerList candidates,
+                                     std::optional<std::uint64_t> finished_record_count) {
+  plan::SortShape shape = parameters.shape;
+  shape.record_count = subtract_saturating(shape.record_count, finished_record_count.value_or(0));
+  shape.has_prescribed_ranges = !parameters.partition_control.partitions.empty();
+  if (!finished_record_count)
+    shape.covered_loss_count = plan::count_survivable_losses(shape, list_locations(candidates));
+  return shape;
+}
+
 plan::SpaceReservation compute_reservation(const plan::SortShape& shape, WorkerList receivers) {
   const auto node_count = static_cast<std::uint32_t>(receivers.size());
   return plan::compute_space_reservation(fit_protection(shape, receivers), node_count, 1.0 / node_count);
+}
+
+// Returns the output replicas that each receiver stores, relative to the mean. A small failure domain or rack gets
+// those of a large one.
+std::vector<double> list_replica_loads(WorkerList receivers, std::uint32_t replica_count) {
+  std::vector<PlacementNode> nodes;
+  for (const WorkerInfo* worker : receivers) nodes.push_back({worker->name, worker->failure_domain, {0}, worker->rack});
+  const ReplicaPlacement placement(std::move(nodes));
+  std::vector<double> loads(receivers.size());
+  for (std::uint32_t index = 0; index < receivers.size(); ++index) {
+    std::set<std::vector<DiskLocation>> choices;
+    for (std::size_t file_index = 0; file_index < plan::kMaxReplicaPeerCount; ++file_index)
+      choices.insert(placement.place_file(index, file_index, replica_count));
+    for (const std::vector<DiskLocation>& locations : choices) {
+      for (const DiskLocation& location : locations)
+        loads[location.node_index] += 1 / static_cast<double>(choices.size() * locations.size());
+    }
+  }
+  return loads;
+}
+
+// A survivor has more input and larger requests. Throws RefusedError if they do not fit in its memory, even without
+// rereading, which the planner would then give up.
+void check_recovery_memory(std::span<const pb::NodeHardware> nodes, const plan::SortShape& shape,
+                           std::uint32_t loss_count, pb::ExchangeRoute route) {
+  if (shape.record_count == 0 || !shape.has_protected_input()) return;
+  if (route == pb::ExchangeRoute::deferred) route = pb::ExchangeRoute::direct;
+  const std::size_t remaining_count = nodes.size() - std::min<std::size_t>(loss_count, nodes.size() - 1);
+  const plan::RoundShape round = plan::make_round_shape(
+      std::vector(remaining_count, std::ranges::min(nodes, {}, &pb::NodeHardware::memory_bytes)), shape, {}, route);
+  for (const pb::NodeHardware& node : nodes) plan::choose_pipeline_settings(node, round);
 }
 
 std::vector<const WorkerInfo*> list_receivers(WorkerList candidates, const DiskIdSet& full_disks) {
@@ -57,15 +100,20 @@ std::vector<const WorkerInfo*> list_receivers(WorkerList candidates, const DiskI
   return receivers;
 }
 
-SpaceRequirement spread_reservation(const plan::SpaceReservation& reservation, WorkerList receivers,
-                                    const DiskIdSet& full_disks) {
+SpaceRequirement spread_reservation(const plan::SortShape& shape, WorkerList receivers, const DiskIdSet& full_disks) {
+  const std::uint64_t mean_bytes = compute_reservation(shape, receivers).bytes;
+  const std::vector<double> loads = shape.output_replica_count > 1
+                                        ? list_replica_loads(receivers, shape.output_replica_count)
+                                        : std::vector(receivers.size(), 1.0);
   SpaceRequirement requirement;
-  for (const WorkerInfo* worker : receivers) {
+  for (auto load = loads.begin(); const WorkerInfo* worker : receivers) {
+    const std::uint64_t bytes =
+        mean_bytes + static_cast<std::uint64_t>(std::max(0.0, *load++ - 1) * static_cast<double>(mean_bytes));
     const std::vector<std::uint32_t> disk_indexes = worker->list_writable_disks(full_disks);
     std::vector<std::uint64_t>& disk_bytes = requirement[worker->name];
     disk_bytes.resize(worker->disks.size());
     for (const std::uint32_t index : disk_indexes) {
-      disk_bytes[index] = divide_rounding_up(reservation.bytes, disk_indexes.size());
+      disk_bytes[index] = divide_rounding_up(bytes, disk_indexes.size());
     }
   }
   return requirement;
@@ -80,7 +128,7 @@ DiskIdSet find_full_disks(const plan::SortShape& shape, WorkerList candidates, c
   return ledger.find_full_disks(job_id, [&](const DiskIdSet& full_disks) -> std::optional<SpaceRequirement> {
     const std::vector<const WorkerInfo*> receivers = list_receivers(candidates, full_disks);
     if (count_failure_domains(receivers) < min_domain_count) return std::nullopt;
-    return spread_reservation(compute_reservation(shape, receivers), receivers, full_disks);
+    return spread_reservation(shape, receivers, full_disks);
   });
 }
 
@@ -210,10 +258,11 @@ std::size_t count_failure_domains(WorkerList workers) {
 }
 
 bool has_space_for_sort(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
-                        const std::string& job_id, std::uint64_t finished_record_count) {
-  plan::SortShape shape = parameters.shape;
-  shape.record_count -= std::min(finished_record_count, shape.record_count);
-  const SpaceRequirement requirement = spread_reservation(compute_reservation(shape, candidates), candidates, {});
+                        const std::string& job_id, std::optional<std::uint64_t> finished_record_count) {
+  plan::SortShape shape = get_unfinished_shape(parameters, candidates, finished_record_count);
+  // This cancels the share of a lost range that every reservation includes.
+  if (finished_record_count && candidates.size() > 1) shape.record_count -= shape.record_count / candidates.size();
+  const SpaceRequirement requirement = spread_reservation(shape, candidates, {});
   return ledger.get_space_factor(job_id, requirement) >= 1 ||
          !find_full_disks(shape, candidates, ledger, job_id).empty();
 }
@@ -284,14 +333,12 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
 }
 
 SortAdmission plan_admission(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
-                             const std::string& job_id, std::uint64_t finished_record_count) {
-  const plan::SortShape& requested_shape = parameters.shape;
-  plan::SortShape unfinished_shape = requested_shape;
-  unfinished_shape.record_count -= std::min(finished_record_count, requested_shape.record_count);
+                             const std::string& job_id, std::optional<std::uint64_t> finished_record_count) {
+  const plan::SortShape unfinished_shape = get_unfinished_shape(parameters, candidates, finished_record_count);
   SortAdmission admission{.full_disks = find_full_disks(unfinished_shape, candidates, ledger, job_id)};
   const std::vector<const WorkerInfo*> receivers = list_receivers(candidates, admission.full_disks);
-  plan::SortShape shape = fit_protection(requested_shape, receivers);
-  if (finished_record_count > 0) {
+  plan::SortShape shape = fit_protection(parameters.shape, receivers);
+  if (finished_record_count.value_or(0) > 0) {
     // A round without any unfinished record still has a range.
     shape.sorted_fraction = static_cast<double>(std::max<std::uint64_t>(1, unfinished_shape.record_count)) /
                             static_cast<double>(shape.record_count);
@@ -307,12 +354,14 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
     nodes.push_back(get_usable_hardware(*worker));
     scenario.uplinks.push_back({worker->rack, uplink_rates.at(worker->rack)});
   }
-  const auto get_reservation = [&](plan::SortShape candidate) {
+  const auto get_reserved_shape = [&](plan::SortShape candidate) {
     candidate.record_count = unfinished_shape.record_count;
-    return compute_reservation(candidate, receivers);
+    candidate.covered_loss_count = unfinished_shape.covered_loss_count;
+    candidate.has_prescribed_ranges = unfinished_shape.has_prescribed_ranges;
+    return candidate;
   };
   const auto get_requirement = [&](const plan::SortShape& candidate) {
-    return spread_reservation(get_reservation(candidate), receivers, admission.full_disks);
+    return spread_reservation(get_reserved_shape(candidate), receivers, admission.full_disks);
   };
   const std::vector<plan::NodeLocation> locations = list_locations(receivers);
   // The groups of small racks are narrow, and take more space.
@@ -320,7 +369,7 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
       local_shape && ledger.get_space_factor(job_id, get_requirement(*local_shape)) >= 1) {
     shape = *local_shape;
   }
-  const plan::SpaceReservation reservation = get_reservation(shape);
+  const plan::SpaceReservation reservation = compute_reservation(get_reserved_shape(shape), receivers);
   admission.requirement = get_requirement(shape);
   const double factor = std::min(ledger.get_space_factor(job_id, admission.requirement), kMaxSpaceFactor);
   const auto usable_bytes = static_cast<std::uint64_t>(factor * static_cast<double>(reservation.bytes));
@@ -333,6 +382,9 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
   // The rest is rebuilt from parity, or scanned by members without a range.
   if (placed_bytes < shape.get_bytes()) scenario.disk_input_bytes.clear();
   admission.model = plan::plan_sort(nodes, shape, scenario);
+  if (!finished_record_count)
+    check_recovery_memory(nodes, shape, unfinished_shape.covered_loss_count,
+                          admission.model.prediction.exchange_route());
   admission.model.prediction.set_is_rack_local(shape.is_protection_inside_racks);
   admission.model.prediction.set_reserved_bytes_per_node(reservation.bytes);
   return admission;

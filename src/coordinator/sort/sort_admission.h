@@ -45,13 +45,16 @@ struct SortAdmission {
 using WorkerList = std::span<const WorkerInfo* const>;
 
 // `candidates` must not be empty, and each must have a usable disk. Does not check that the requirement fits.
-// The output of `finished_record_count` records is on the disks already.
+// A sort that has been admitted has a `finished_record_count`, whose output is on the disks already. Any other also
+// needs the space and the memory for the faults that it has to survive, and RefusedError is thrown if it lacks that
+// memory.
 SortAdmission plan_admission(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
-                             const std::string& job_id, std::uint64_t finished_record_count = 0);
+                             const std::string& job_id,
+                             std::optional<std::uint64_t> finished_record_count = std::nullopt);
 
-// Returns whether the requirement of plan_admission() would fit.
+// Returns whether the requirement of plan_admission() would fit. An admitted sort needs no room for a further loss.
 bool has_space_for_sort(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
-                        const std::string& job_id, std::uint64_t finished_record_count);
+                        const std::string& job_id, std::optional<std::uint64_t> finished_record_count);
 
 std::size_t count_failure_domains(WorkerList workers);
 

@@ -97,7 +97,7 @@ TEST_P(SlowMemberTest, WorkerStaysIfTheReplicasNeedIt) {
   EXPECT_TRUE(is_marked(1));
 }
 
-TEST_P(SlowMemberTest, WorkerStaysIfTheOthersLackSpace) {
+TEST_P(SlowMemberTest, ReservationSufficesToLeaveAWorkerOut) {
   generate_input(2);
   const pb::Prediction prediction = get_leader().predict_sort(make_sort_request("", "input", "sort").sort());
   for (std::size_t index = 0; index < kWorkerCount; ++index) {
@@ -105,7 +105,15 @@ TEST_P(SlowMemberTest, WorkerStaysIfTheOthersLackSpace) {
   }
   cluster_.run_for(2);
   slow_down_worker(1);
-  EXPECT_EQ(get_counter(run_sort("sort"), "member_slow"), 0);
+  EXPECT_EQ(get_counter(run_sort("sort"), "member_slow"), 1);
+}
+
+TEST_P(SlowMemberTest, WorkerStaysIfTheOthersLackSpace) {
+  generate_input(2);
+  slow_down_worker(1);
+  submit_sort("sort", 2);
+  for (std::size_t index = 0; index < kWorkerCount; ++index) set_available_bytes(index, kMiB);
+  EXPECT_EQ(get_counter(expect_success("sort"), "member_slow"), 0);
   EXPECT_TRUE(is_marked(1));
 }
 

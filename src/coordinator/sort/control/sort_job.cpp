@@ -22,15 +22,6 @@ SortParameters resolve_parameters(const pb::SortRequest& request, const JobConte
                                  progress);
 }
 
-// An admitted sort is not refused for lack of its margins.
-SpaceRequirement limit_to_available_space(SpaceRequirement requirement, const JobContext& context) {
-  const double factor = std::min(1.0, context.get_space_ledger().get_space_factor(context.get_job_id(), requirement));
-  for (auto& [worker, disk_bytes] : requirement) {
-    for (std::uint64_t& bytes : disk_bytes) bytes = static_cast<std::uint64_t>(factor * static_cast<double>(bytes));
-  }
-  return requirement;
-}
-
 std::set<std::string> list_evicted_workers(const pb::SortProgress& progress, const WorkerMap& workers) {
   std::set<std::string> names;
   for (const auto& [name, faults] : progress.worker_faults()) {
@@ -46,7 +37,8 @@ SortJob::SortJob(const pb::SortRequest& request, ResumableJobContext& context, p
       request_(request),
       parameters_(resolve_parameters(request, context, progress)),
       progress_(std::move(progress)),
-      was_resumed_(progress_.round_count() > 1) {}
+      was_resumed_(progress_.round_count() > 1),
+      is_admitted_(progress_.round_count() > 0) {}
 
 void SortJob::start() {
   if (parameters_.shape.record_count == 0) {
@@ -216,8 +208,9 @@ void SortJob::start_round() {
   }
   pb::RoundPlan plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults());
   const std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
-  const SortAdmission admission = plan_admission(parameters_, receivers, context_.get_space_ledger(),
-                                                 context_.get_job_id(), count_finished_records(progress_));
+  const SortAdmission admission =
+      plan_admission(parameters_, receivers, context_.get_space_ledger(), context_.get_job_id(),
+                     is_admitted_ ? std::optional(count_finished_records(progress_)) : std::nullopt);
   exclude_full_disks(admission.full_disks, context_.get_workers(), plan);
   if (!admission.full_disks.empty()) {
     const auto& [worker, disk_index] = *admission.full_disks.begin();
@@ -229,9 +222,10 @@ void SortJob::start_round() {
   if (progress_.finished_ranges_size() < finished_count) context_.commit_progress(progress_);
   prescribe_ranges(plan);
   const std::vector<pb::KeyRange> unfinished_ranges = find_unfinished_ranges(progress_).ranges;
-  const bool is_admitted = progress_.round_count() + aborted_round_count_ > 0;
-  context_.reserve_space(is_admitted ? limit_to_available_space(admission.requirement, context_)
-                                     : admission.requirement);
+  // An admitted sort is not refused for lack of its margins.
+  context_.reserve_space(std::exchange(is_admitted_, true) ? context_.get_space_ledger().limit_to_available_space(
+                                                                 context_.get_job_id(), admission.requirement)
+                                                           : admission.requirement);
   if (progress_.round_count() == 0) {
     uneven_input_ = describe_uneven_input(parameters_, context_.get_workers());
     if (!uneven_input_.empty()) context_.add_event("uneven_input", uneven_input_);

@@ -45,6 +45,7 @@ class SortJob final : public Job {
   pb::SortProgress progress_;
   // An earlier leader has started a recovery round.
   const bool was_resumed_;
+  bool is_admitted_;
   // At most one of these two exists.
   std::unique_ptr<RoundController> round_;
   std::unique_ptr<PreCommit> pre_commit_;

@@ -1,0 +1,17 @@
+# K9: A late loss spread a grouped partition over several workers
+
+**Found by.** Known from inputs-and-partitions.md.
+
+**Symptom.** If a worker was lost between its merge and the commit, its partition could lie on several workers, in spite
+of `--group-prefix` or `--partition-like`.
+
+**Cause.** Each lost file is restored where its protection is best.
+
+**Fix.** The sort redoes a partition that no single worker holds. It does so once, and only if its input is available
+and it has used fewer than half of its rounds. Otherwise it publishes the output with `partitions_moved`. A repair after
+the commit can still spread a partition.
+
+**Cost.** One more round after such a loss.
+
+**Tests.** `PartitionPlacementTest.PartitionThatIsRebuiltOnSeveralWorkersIsSortedAgain`, in the simulation. It was not
+shown with real processes.

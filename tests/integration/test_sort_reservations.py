@@ -1,0 +1,87 @@
+"""A sort that is admitted on nearly full disks survives the same faults as any other."""
+
+import shutil
+from contextlib import ExitStack
+
+import pytest
+from harness.program import EXIT_REFUSED
+from harness.small_disks import resize_disk, use_small_disks
+from harness.sort_passes import SECOND_PASS, wait_for_passes
+from harness.waiting import wait_until
+
+JOB_ID = "nightly"
+
+
+@pytest.fixture
+def start_small_cluster(start_cluster):
+    with ExitStack() as teardown:
+        options = {"disks": 1, "memory": "128MiB", "failure_timeout": "3s"}
+        yield lambda nodes: teardown.enter_context(use_small_disks(start_cluster(nodes=nodes, **options)))
+
+
+def set_free_space(cluster, free_bytes):
+    for disk in cluster.directory.glob("worker-*/disk-*"):
+        resize_disk(disk, shutil.disk_usage(disk).used + int(free_bytes))
+    wait_until(
+        lambda: all(
+            abs(node["disks"][0]["available_bytes"] - free_bytes) < 1e6 for node in cluster.list_nodes().values()
+        ),
+        "the workers have reported their space",
+    )
+
+
+def get_reserved_bytes(cluster, *arguments):
+    return cluster.run_json("sort", *arguments, "--dry-run")["reserved_bytes_per_node"]
+
+
+def start_sort(cluster, *arguments, free_space_factor=1.02):
+    set_free_space(cluster, free_space_factor * get_reserved_bytes(cluster, *arguments))
+    cluster.throttle_workers("15MB/s")
+    cluster.run("sort", *arguments, "--job-id", JOB_ID, "--detach")
+
+
+def finish_sort(cluster, name):
+    cluster.throttle_workers("1GB/s")
+    counters = cluster.run_json("wait", JOB_ID, timeout_seconds=180)["counters"]
+    assert not {"task_failed", "parity_reduced", "dataset_degraded"} & set(counters)
+    cluster.run("verify", name)
+    return counters
+
+
+@pytest.mark.parametrize("loss_count", [1, 2])
+def test_parity_is_encoded_again_after_losses(start_small_cluster, loss_count):
+    cluster = start_small_cluster(5)
+    cluster.run("generate", "history", "--records", 3_000_000, "--parity")
+    start_sort(cluster, "history", "history", "--replace")
+    wait_for_passes(cluster, JOB_ID, SECOND_PASS)
+    cluster.kill("worker", 1)
+    if loss_count == 2:
+        cluster.wait_for_status(JOB_ID, lambda status: "recovery_round" in status["counters"], "round 2 has started")
+        cluster.kill("worker", 3)
+    finish_sort(cluster, "history")
+
+
+def test_one_survivor_takes_a_whole_prescribed_partition(start_small_cluster):
+    cluster = start_small_cluster(8)
+    cluster.run("generate", "accounts", "--records", 100_000, "--seed", 5)
+    cluster.run("sort", "accounts", "reference")
+    cluster.run("generate", "input", "--records", 3_000_000)
+    start_sort(cluster, "input", "output", "--partition-like", "reference")
+    wait_for_passes(cluster, JOB_ID, 0)
+    cluster.kill("worker", 1)
+    assert "partitions_moved" in finish_sort(cluster, "output")
+
+
+def test_small_failure_domain_needs_room_for_the_replicas_of_a_large_one(start_small_cluster):
+    cluster = start_small_cluster(6)
+    cluster.run("generate", "input", "--records", 2_000_000, "--replicas", 1)
+    arguments = ["input", "output", "--replicas", 2]
+    reserved_bytes = get_reserved_bytes(cluster, *arguments)
+    cluster.stop()
+    for index, domain in enumerate("aaaaab"):
+        cluster.configure("worker", index, failure_domain=domain)
+    cluster.start()
+    set_free_space(cluster, 1.4 * reserved_bytes)
+    assert "worker-5" in cluster.run("sort", *arguments, "--dry-run", expected_exit_code=EXIT_REFUSED).stderr
+    set_free_space(cluster, 3.1 * reserved_bytes)
+    assert not {"dataset_degraded", "replicas_copied"} & set(cluster.run_json("sort", *arguments)["counters"])
