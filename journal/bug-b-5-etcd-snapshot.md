@@ -17,6 +17,11 @@ part of K35 in which a snapshot revived a token.
 The first attempt broadcast the version after every success, which exceeded the message bound of `ScaleTest`. A
 publication already sends each worker a message, so only other jobs broadcast now.
 
+A tester of this fix found two gaps. A job that had been cancelled after the snapshot ran again, so every end of a job
+now counts. And a new leader abandoned the output of `import` and `generate` before any worker had registered. That
+deleted files on a worker that had missed the publication, and let a backup be overwritten, since any tombstone counted
+as a removal. The leader now waits for the workers first.
+
 **Cost.** One more key in the commit of a success, and one small synced write on each disk after it, in the background.
 The network protocol version is 5. If all workers lose power before that write, and etcd is then restored, that last
 success goes unnoticed.

@@ -17,7 +17,7 @@ from harness.backups import (
 from harness.clients import NamedClient
 from harness.exports import list_export_directories, read_export
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED, run_pipesort
-from harness.records import assert_same_records, make_records, sort_records
+from harness.records import assert_same_records, make_records
 from harness.waiting import wait_until
 
 RECORDS = make_records(30_000)
@@ -79,11 +79,15 @@ def test_existing_token_with_a_latin_1_prefix_leaves_the_catalog_loadable(cluste
     assert cluster.get_bytes("input") == RECORDS
 
 
-def run_job_across_etcd_copy(cluster, etcd_copy, *arguments):
+def copy_etcd_during_job(cluster, etcd_copy, *arguments):
     cluster.throttle_workers("50KB/s")
     cluster.run(*arguments, "--job-id", "job", "--detach")
     cluster.wait_for_status("job", lambda status: status["state"] == "running", "state=running")
     copy_etcd_directory(cluster, etcd_copy)
+
+
+def run_job_across_etcd_copy(cluster, etcd_copy, *arguments):
+    copy_etcd_during_job(cluster, etcd_copy, *arguments)
     cluster.throttle_workers("1GB/s")
     cluster.run("wait", "job")
 
@@ -101,10 +105,16 @@ def test_etcd_snapshot_keeps_an_export_that_has_succeeded_since(cluster, etcd_co
         assert "restored" in error
 
 
-def test_etcd_snapshot_keeps_the_output_of_a_sort_that_has_succeeded_since(cluster, etcd_copy, tmp_path):
-    run_job_across_etcd_copy(cluster, etcd_copy, "sort", "input", "output")
+@pytest.mark.parametrize("arguments", [["sort", "input", "output"], ["generate", "output", "--records", 30_000]])
+def test_etcd_snapshot_keeps_the_output_of_a_job_that_has_succeeded_since(cluster, etcd_copy, tmp_path, arguments):
+    run_job_across_etcd_copy(cluster, etcd_copy, *arguments)
+    expected_records = cluster.get_bytes("output")
     run_catalog_command(cluster, "backup", tmp_path / "backup")
     expected_files = list_data_files(cluster)
+    cluster.stop()
+    # As if this worker had missed the publication.
+    for marker in cluster.directory.glob("worker-0/disk-*/data/*/published"):
+        marker.unlink()
     restart_from_etcd_copy(cluster, etcd_copy)
     cluster.run("wait", "job", expected_exit_code=None)
     cluster.restart("coordinator", 0)
@@ -112,7 +122,16 @@ def test_etcd_snapshot_keeps_the_output_of_a_sort_that_has_succeeded_since(clust
     assert expected_files <= list_data_files(cluster)
     run_catalog_command(cluster, "backup", tmp_path / "backup", expected_exit_code=EXIT_REFUSED)
     restore_under_new_prefix(cluster, tmp_path / "backup")
-    assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
+    assert_same_records(cluster.get_bytes("output"), expected_records)
+
+
+def test_etcd_snapshot_does_not_run_a_job_that_was_cancelled_since(cluster, etcd_copy):
+    copy_etcd_during_job(cluster, etcd_copy, "generate", "input", "--records", 30_000, "--replace")
+    cluster.run("cancel", "job")
+    cluster.throttle_workers("1GB/s")
+    restart_from_etcd_copy(cluster, etcd_copy)
+    cluster.run("wait", "job", expected_exit_code=EXIT_FAILED)
+    assert cluster.get_bytes("input") == RECORDS
 
 
 def test_etcd_snapshot_of_the_same_term_does_not_revive_a_token(cluster, etcd_copy):
@@ -122,3 +141,25 @@ def test_etcd_snapshot_of_the_same_term_does_not_revive_a_token(cluster, etcd_co
     cluster.run("credentials", "token", "revoke", "--name", "analyst")
     restart_from_etcd_copy(cluster, etcd_copy)
     client.run("ls", expected_exit_code=EXIT_REFUSED)
+
+
+def test_restored_dataset_regains_its_parity_without_an_operator(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=6, disks=1, failure_timeout="2s")
+    cluster.run("generate", "input", "--records", 200_000, "--parity")
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    old_files = list_data_files(cluster)
+    cluster.kill_workers_and_wait(1)
+    cluster.run("repair")
+    wait_until(lambda: old_files - list_data_files(cluster), "the replaced parity files are deleted")
+    cluster.configure("coordinator", 0, repair_delay="1s")
+    restore_under_new_prefix(cluster, tmp_path / "backup")
+    wait_until(lambda: cluster.run_json("jobs", "--kind", "repair")["jobs"], "a repair has started")
+    wait_until(lambda: cluster.list_datasets()["input"]["tolerated_loss_count"] == 2, "the parity is back")
+
+
+@pytest.mark.xfail(strict=True, reason="only etcd has the manifest of a dataset that is newer than the backup")
+def test_restore_finds_a_dataset_that_was_published_after_the_backup(cluster, tmp_path):
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    cluster.put_bytes("newer", RECORDS)
+    restore_under_new_prefix(cluster, tmp_path / "backup")
+    assert "newer" in cluster.list_datasets()

@@ -56,7 +56,7 @@ void JobQueue::restore_job(pb::JobRecord record, catalog::CatalogEntries& entrie
   job.add_event("coordinator_failover", "a new leader has taken over the job");
   const pb::JobRequest& request = job.get_request();
   if (job.get_output_dataset_id() != 0 && !request.has_put() && !request.has_sort()) {
-    job.stage_new_output_dataset();
+    restarted_job_ids_.push_back(job_id);
   }
 }
 
@@ -263,6 +263,9 @@ bool JobQueue::schedule_jobs() {
   }
   if (cluster_.membership.is_awaiting_workers()) return has_changed;
 
+  for (const std::string& job_id : std::exchange(restarted_job_ids_, {})) {
+    if (JobRunner* job = find_job(job_id)) job->stage_new_output_dataset();
+  }
   // A job that was waiting for the space of a retired dataset gets it first.
   cluster_.datasets.stage_unpinned_deletions();
   cluster_.term.catalog.commit();

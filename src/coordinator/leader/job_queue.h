@@ -69,6 +69,9 @@ class JobQueue {
   ResultChecker result_checker_{cluster_};
   std::map<std::string, std::unique_ptr<JobRunner>> jobs_;
   std::uint64_t last_sequence_ = 0;
+  // The files of their previous attempts are deleted once the workers have registered. Until then, the catalog may be
+  // an outdated snapshot, and those attempts may have succeeded.
+  std::vector<std::string> restarted_job_ids_;
   bool needs_scheduling_ = true;
   std::uint64_t scheduled_end_count_ = 0;
 };

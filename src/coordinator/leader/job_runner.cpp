@@ -581,7 +581,7 @@ void JobRunner::stage_end(pb::JobStatus::State state) {
   final_record.clear_reserved_space();
   *final_record.mutable_status() = get_status();
   cluster_.history.stage_job(std::move(final_record));
-  if (state == pb::JobStatus::succeeded) term_.stage_catalog_version();
+  term_.stage_catalog_version();
   cluster_.membership.stage_changed_records();
   term_.catalog.run_after_commit([this, state] {
     term_.environment.notify_job_changed(get_job_id());
@@ -648,6 +648,7 @@ void JobRunner::abort(const Error& error) {
     on_outcome_(record_);
   }
   term_.catalog.commit();
+  if (record_.output_dataset_id() == 0) cluster_.membership.announce_catalog_version();
 }
 
 }  // namespace pipesort::coordinator

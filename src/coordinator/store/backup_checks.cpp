@@ -8,13 +8,18 @@
 #include "io/small_file.h"
 
 namespace pipesort::coordinator {
+namespace {
+
+bool is_removal(const catalog::CatalogEntries::value_type& entry) {
+  return entry.first.starts_with(kTombstonePrefix) &&
+         parse_catalog_entry<pb::Tombstone>(entry).command().action() == pb::DatasetCommand::remove;
+}
+
+}  // namespace
 
 bool has_dataset_history(const catalog::CatalogEntries& entries) {
-  return std::ranges::any_of(entries, [](const catalog::CatalogEntries::value_type& entry) {
-    return entry.first.starts_with(kDatasetPrefix) ||
-           (entry.first.starts_with(kTombstonePrefix) &&
-            parse_catalog_entry<pb::Tombstone>(entry).command().action() == pb::DatasetCommand::remove);
-  });
+  return std::ranges::any_of(
+      entries, [](const auto& entry) { return entry.first.starts_with(kDatasetPrefix) || is_removal(entry); });
 }
 
 void check_backup_replacement(const std::filesystem::path& path, const catalog::CatalogCipher& cipher,
@@ -35,7 +40,8 @@ void check_backup_replacement(const std::filesystem::path& path, const catalog::
   if (header.catalog_id() == old_header.catalog_id() && header.version() > old_header.version()) return;
   const auto unknown_count = std::ranges::count_if(old_entries, [&](const auto& entry) {
     if (!entry.first.starts_with(kDatasetPrefix) || entries.contains(entry.first)) return false;
-    return !entries.contains(make_catalog_key(kTombstonePrefix, entry.first.substr(kDatasetPrefix.size())));
+    const auto tombstone = entries.find(make_catalog_key(kTombstonePrefix, entry.first.substr(kDatasetPrefix.size())));
+    return tombstone == entries.end() || !is_removal(*tombstone);
   });
   if (unknown_count == 0) return;
   throw RefusedError(
