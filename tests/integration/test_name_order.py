@@ -165,10 +165,14 @@ def test_unexport_waits_only_for_an_earlier_export_of_its_directory(busy_cluster
     assert list_export_directories(busy_cluster) == []
 
 
-def test_export_does_not_undo_a_later_export_through_a_symbolic_link(busy_cluster):
-    for root in busy_cluster.directory.glob("worker-*/disk-0/export"):
+def link_export_directories(cluster):
+    for root in cluster.directory.glob("worker-*/disk-0/export"):
         (root / "2027").mkdir()
         (root / "current").symlink_to("2027")
+
+
+def test_export_does_not_undo_a_later_export_through_a_symbolic_link(busy_cluster):
+    link_export_directories(busy_cluster)
     submit_job(busy_cluster, "earlier", "export", "history", "2027/night", "--replace")
     submit_job(busy_cluster, "later", "export", "feed", "current/night", "--replace", "--priority", 5)
     end_blocking_job(busy_cluster)
@@ -195,3 +199,10 @@ def test_key_must_fit_only_the_awaited_generation(busy_cluster):
     end_blocking_job(busy_cluster)
     busy_cluster.run("wait", "valid")
     busy_cluster.run("wait", "invalid", expected_exit_code=EXIT_INVALID_INPUT)
+
+
+@pytest.mark.xfail(strict=True, reason="the coordinator does not see that both paths name one directory")
+def test_unexport_through_a_symbolic_link_waits_for_an_earlier_export(busy_cluster):
+    link_export_directories(busy_cluster)
+    submit_job(busy_cluster, "export", "export", "history", "2027/night")
+    assert busy_cluster.run_json("unexport", "current/night", "--detach")["state"] == "queued"

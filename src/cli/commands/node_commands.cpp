@@ -15,7 +15,7 @@ Command add_node_operation(Context& context, Command nodes, const std::string& n
   command.add_string("NAME", "", "Worker name", *worker).require();
   command.set_action([&context, worker, operation] {
     operation(*worker);
-    context.print_result("{}", "");
+    context.print_committed_result("{}", "");
   });
   return command;
 }

@@ -23,15 +23,15 @@ struct CredentialsArguments {
 
 void run_credentials_create(Context& context, const CredentialsArguments& arguments) {
   net::create_credentials(arguments.directory, arguments.hosts);
-  context.print_result(format_json(Json{{"directory", arguments.directory}}),
-                       fmt::format("created credentials in {}\n", arguments.directory));
+  context.print_committed_result(format_json(Json{{"directory", arguments.directory}}),
+                                 fmt::format("created credentials in {}\n", arguments.directory));
 }
 
 void run_credentials_rotate(Context& context, const CredentialsArguments& arguments) {
   const net::RotationStage stage = net::rotate_credentials(arguments.directory, arguments.hosts);
   const int stage_number = static_cast<int>(stage) + 1;
   const bool is_finished = stage == net::RotationStage::kFinished;
-  context.print_result(
+  context.print_committed_result(
       format_json(Json{{"directory", arguments.directory}, {"stage", stage_number}, {"finished", is_finished}}),
       fmt::format("rotation stage {} of 3: copy {} to every host and restart each process, one at a time{}\n",
                   stage_number, arguments.directory,
@@ -65,8 +65,8 @@ void add_catalog_command(Context& context, Command group, const std::string& nam
   command.add_path("PATH", "", "The backup file", *backup_path).require();
   command.set_action([&context, name, config_path, backup_path, operation] {
     const std::size_t entry_count = operation(*config_path, *backup_path);
-    context.print_result(format_json(Json{{"entry_count", entry_count}}),
-                         fmt::format("catalog {} finished: {} entries\n", name, entry_count));
+    context.print_committed_result(format_json(Json{{"entry_count", entry_count}}),
+                                   fmt::format("catalog {} finished: {} entries\n", name, entry_count));
   });
 }
 
