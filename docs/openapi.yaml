@@ -989,7 +989,7 @@ components:
       additionalProperties: false
       properties:
         disks: {type: array, items: {$ref: "#/components/schemas/DiskRates"}}
-        memory_bytes: {type: integer, format: int64, minimum: 0, description: "The limit for the whole process."}
+        memory_bytes: {type: integer, format: int64, minimum: 0, description: "The limit for the whole process, less 1 MiB for each disk beyond the fourth."}
         thread_count: {type: integer, minimum: 0}
         uplink_bytes_per_second: {type: number, description: What the whole rack can send to other racks. Zero if not measured.}
         link_bytes_per_second: {type: number}

@@ -19,8 +19,8 @@
 namespace pipesort::plan {
 namespace {
 
-// Code, stacks and heap of a worker, and the kernel's page tables. The program and its libraries alone take 22 MiB.
-constexpr std::size_t kProcessOverheadBytes = 26 * kMiB;
+// Code, stacks and heap of a worker, and the kernel's page tables. The program and its libraries alone take 24 MiB.
+constexpr std::size_t kProcessOverheadBytes = 29 * kMiB;
 // A sort needs this much, so the smallest workers get it at the expense of that overhead.
 constexpr std::size_t kMinArenaBytes = 23 * kMiB;
 // Beyond the memory of a small worker, mainly the page tables grow, by 1/512.

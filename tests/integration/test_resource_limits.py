@@ -42,13 +42,13 @@ def test_peak_rss_of_a_spilling_sort_stays_within_the_memory_setting(start_clust
     "memory_mib, disk_count",
     [
         (64, 4),
-        (96, 24),
+        (96, 32),
         pytest.param(48, 16, marks=pytest.mark.xfail(strict=True, reason="the smallest arena leaves too little")),
     ],
 )
 def test_peak_rss_allows_for_the_number_of_disks(start_cluster, memory_mib, disk_count):
-    cluster = start_cluster(nodes=3, disks=disk_count, memory=f"{memory_mib}MiB", tls=True)
-    cluster.run("generate", "input", "--records", 3_000_000)
+    cluster = start_cluster(nodes=5, disks=disk_count, memory=f"{memory_mib}MiB", tls=True)
+    cluster.run("generate", "input", "--records", 62_500 * memory_mib)
     status = cluster.run_json("sort", "input", "output")
     assert max(node["peak_rss_bytes"] for node in status["nodes"]) <= memory_mib << 20
 
