@@ -25,13 +25,15 @@ checked for imported files.
 ## Rejected and failed attempts
 
 The ledger could check the imports again before each task. Cleanups and imports would then have to exclude each other
-across failovers, and a hung export root would block every import. That was not built.
+across failovers, and a hung export root would block every import. That was not built. A tester found that the first
+version took a user's copy on shared storage for the export, and dropped the removals of 0.4.1. The ledger therefore
+also stores the directories that the job has removed itself, each identified by its first file name.
 
 ## Cost
 
 An export that only a down worker holds cannot be inspected, so `unexport DIRECTORY` exits with 3 instead of deferring
-it. A removal that 0.4.1 has left pending names no export, and must be repeated. A copy of an export with its `_SUCCESS`
-has the same identity, so it cannot be imported while the removal of the original is pending.
+it. A removal that 0.4.1 has left pending names no export, so it takes a directory only if its ctime is older than the
+job. A copy of a down worker's own directory cannot be imported while its removal is pending.
 
 ## Tests
 

@@ -21,7 +21,8 @@ after a slow `get`.
 A retry counts as a replacement in both places. An import waits for a pending rollback, and lists again
 ([D-1](bug-d-1-deferred-cleanup.md)). Both checks cover all datasets, and `get` repeats its check before the rename. The
 paths of a down worker are also compared with the directory as the other workers have resolved it, because a symbolic
-link hid them.
+link hid them. A tester then showed that a live worker can have imported from a down worker's root, so the paths of all
+workers are compared.
 
 ## Cost
 

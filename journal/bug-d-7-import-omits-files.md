@@ -20,7 +20,8 @@ meanwhile, or of one that a duplicate had displaced.
 
 - An absolute pattern is expanded as by a shell until it enters a root.
 - A root is suspect if it contains the directory of a failed disk, or shares more leading components with it than with
-  any usable one. The import then needs an expected count.
+  any usable one. The import then needs an expected count. After a tester's finds, dangling links in `disks` are
+  resolved, and the listing itself checks that the disks below a root exist.
 - The job commits its file counts, and fails if a restart finds fewer.
 - A name is protected while its worker is live or awaited. The catalog stores the disk IDs, so that a restart with
   another address is still recognized.

@@ -16,8 +16,9 @@ that the manifest lists.
 
 ## Fix
 
-One directory name must hold one export, with `file_count` files unless the request selects a part. Every directory
-below the root is checked for unfinished markers. The comparison covers all holders of each source.
+One directory name must hold one export, with `file_count` files unless the request selects a part. A selected file that
+a marker lists must exist, and the sizes must add up. Every directory below the root is checked for unfinished markers,
+also behind a link. The comparison covers all holders of each source.
 
 ## Cost
 

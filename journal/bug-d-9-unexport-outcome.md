@@ -16,7 +16,9 @@ directory and a new marker.
 ## Fix
 
 Once the removal is committed, `cancel` ends the job as succeeded, and so exits with 3. After `ENOSPC`, the worker
-renames `_SUCCESS` to `_INCOMPLETE`, and deletes one file at a time until its claim fits.
+renames `_SUCCESS` to `_INCOMPLETE`, and deletes one file at a time until its claim fits. Any claim that meets `ENOSPC`
+first deletes the staging directories of earlier attempts, which lets a rollback run on a full root. If they free too
+little, the old export stays in its backup until there is space.
 
 ## Rejected and failed attempts
 

@@ -1,6 +1,7 @@
 """Exports and their cleanups delete only the files that pipesort has written, and that their job has inspected."""
 
 import os
+import shutil
 
 import pytest
 
@@ -77,6 +78,34 @@ def test_export_whose_removal_is_pending_is_not_imported(cluster):
     assert "being removed" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
     cluster.start()
     wait_until(lambda: not list_export_directories(cluster), "the export is gone")
+
+
+def test_files_that_another_worker_has_imported_from_a_down_worker_are_not_removed(cluster):
+    cluster.run("export", "data", "night")
+    cluster.configure("worker", 0, import_roots=[str(cluster.list_disks(2)[0] / "export")])
+    cluster.restart("worker", 0)
+    cluster.run("import", "archive", "--glob", "night", "--worker", "worker-0")
+    cluster.kill_workers_and_wait(2)
+    for command in (["unexport", "night"], ["export", "data", "night", "--replace"]):
+        assert "imported file" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+
+
+@pytest.mark.parametrize("command", [["unexport", "night"], ["export", "data", "night", "--replace"]])
+def test_copy_of_a_removed_export_can_be_imported_and_restored_while_a_worker_is_down(cluster, command):
+    root = get_shared_export_root(cluster)
+    restart_with_roots(cluster, lambda _: [root])
+    cluster.run("export", "data", "night")
+    shutil.copytree(root / "night", root / "copy")
+    cluster.kill_workers_and_wait(2)
+    cluster.run(*command, "--job-id", "removal")
+    wait_until(lambda: not list(root.glob("night/.replaced-*")), "the backup is gone")
+    cluster.run("import", "archive", "--shared", "--glob", "copy")
+    shutil.rmtree(root / "night", ignore_errors=True)
+    (root / "copy").rename(root / "night")
+    cluster.start()
+    wait_for_tasks(cluster, 2, "removal")
+    wait_until(lambda: find_export_error([root / "night"]) is None, "the worker has released its claim", 30)
+    assert_same_records(read_export([root / "night"]), OLD_RECORDS)
 
 
 def test_cancelled_retry_keeps_the_confirmed_export(cluster):

@@ -112,6 +112,8 @@ def test_root_that_misses_the_step_retire_gets_no_marker_over_its_old_files(star
     cluster.run("import", "parts", "--glob", "part-*")
     cluster.run("export", "parts", "night", "--replace")
     submit_blocked_export(cluster, "job", *REPLACEMENT)
+    # The coordinator gets the report of the step write before those of this job.
+    cluster.run("unexport", "night", "--dry-run")
     cluster.pause("worker", 1)
     unmounted_root = get_root(cluster).rename(cluster.directory / "unmounted")
     task_count = count_started_tasks(cluster, 0, "job")
@@ -129,6 +131,21 @@ def test_unexport_frees_a_full_root(cluster, file_system_type):
         fill_file_system(get_root(cluster))
         cluster.run("unexport", "night")
         assert list_export_directories(cluster) == []
+
+
+def test_cancelled_replacement_restores_the_export_on_a_full_root(start_cluster):
+    cluster = start_exported_cluster(start_cluster, failure_timeout="120s")
+    with use_disk_images(cluster, [get_root(cluster)], file_system_type="xfs"):
+        submit_blocked_export(cluster, "job", *REPLACEMENT)
+        # The coordinator gets the report of the step write before those of this job.
+        cluster.run("unexport", "night", "--dry-run")
+        cluster.pause("worker", 1)
+        cluster.throttle_workers("1GB/s", [2])
+        wait_until(lambda: list(get_root(cluster).glob("night/.attempt-*/retired")), "worker 0 has made its backup")
+        fill_file_system(get_root(cluster))
+        cluster.run("cancel", "job")
+        cluster.resume("worker", 1)
+        wait_for_export(cluster, OLD_RECORDS)
 
 
 def test_replacement_skips_a_full_root(start_cluster):

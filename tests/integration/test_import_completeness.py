@@ -53,21 +53,26 @@ def test_wildcard_matches_a_character_of_several_bytes(cluster, wildcard):
     assert_same_records(cluster.get_bytes("raw"), RECORDS * 2)
 
 
-def test_mount_point_of_an_unmounted_disk_is_no_empty_root(start_cluster):
+@pytest.mark.parametrize("case", ["restart", "linked_disks", "running_worker"])
+def test_mount_point_of_an_unmounted_disk_is_no_empty_root(start_cluster, case):
     cluster = start_cluster(nodes=1, disks=2)
     mount_points = [cluster.directory / f"disk-{index}" for index in range(2)]
     for mount_point in mount_points:
         write_file(mount_point / "night/part", RECORDS)
         (mount_point / "pipesort").mkdir()
-    cluster.configure("worker", 0, disks=[str(mount_point / "pipesort") for mount_point in mount_points])
+        (cluster.directory / f"link-{mount_point.name}").symlink_to(mount_point / "pipesort")
+    name = "link-disk-{}" if case == "linked_disks" else "disk-{}/pipesort"
+    cluster.configure("worker", 0, disks=[str(cluster.directory / name.format(index)) for index in range(2)])
     restart_with_roots(cluster, lambda _: mount_points)
-    cluster.kill("worker", 0)
-    shutil.rmtree(mount_points[1])
+    if case != "running_worker":
+        cluster.kill("worker", 0)
+    mount_points[1].rename(cluster.directory / "disk-unmounted")
     mount_points[1].mkdir()
     cluster.start()
     command = ["import", "raw", "--glob", "night"]
     assert "not mounted" in cluster.run(*command, expected_exit_code=EXIT_FAILED).stderr
     cluster.run(*command, "--expect-files", 1)
+    wait_until(lambda: cluster.list_nodes()["worker-0"]["disks"][1]["failure"], "the disk has failed")
     assert cluster.run_json("export", "raw", "copy")["counters"]["export_root_skipped"] == 1
     assert list(mount_points[1].iterdir()) == []
 
@@ -104,9 +109,10 @@ def test_second_worker_with_a_name_does_not_displace_the_first_after_a_failover(
 
 @pytest.mark.parametrize("marker", ["_temporary/0/hour=1/part-0", "_INCOMPLETE"])
 def test_unfinished_parent_directory_is_refused(cluster, marker):
-    cluster.write_import_file(0, 0, "night/hour=0/part-0", RECORDS)
+    root = cluster.write_import_file(0, 0, "night/hour=0/part-0", RECORDS).parents[2]
+    (root / "latest").symlink_to("night/hour=0")
     cluster.write_import_file(0, 0, f"night/{marker}", b"")
-    for pattern in ("night/*/part-*", "*/hour=0/part-*", "night/hour=0/part-0"):
+    for pattern in ("night/*/part-*", "*/hour=0/part-*", "night/hour=0/part-0", "latest"):
         result = cluster.run("import", "raw", "--glob", pattern, expected_exit_code=EXIT_INVALID_INPUT)
         assert "is unfinished" in result.stderr
 
@@ -128,6 +134,19 @@ def test_export_is_imported_only_as_one_whole_attempt(start_cluster):
     cluster.run(*command, f"night/{paths[0].name}")
     outdated_directory.rename(directories[0])
     assert "different exports" in cluster.run(*command, "night", expected_exit_code=EXIT_INVALID_INPUT).stderr
+
+
+def test_export_with_a_truncated_or_missing_file_is_refused(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1)
+    root = cluster.directory / "disk-shared"
+    restart_with_roots(cluster, lambda _: [root])
+    cluster.put_bytes("data", RECORDS)
+    cluster.run("export", "data", "night")
+    path = list_exported_files([root / "night"])[1]
+    for damage_file in (lambda: path.write_bytes(b""), path.unlink):
+        damage_file()
+        for pattern in ("night", root / "night", "night/part-000*"):
+            cluster.run("import", "copy", "--shared", "--glob", pattern, expected_exit_code=EXIT_INVALID_INPUT)
 
 
 def test_every_mirrored_copy_is_compared(start_cluster):

@@ -18,11 +18,12 @@ void add_distinct_ids(google::protobuf::RepeatedField<std::uint64_t>& ids,
   ids.Assign(distinct_ids.begin(), distinct_ids.end());
 }
 
-// Up to release 0.4.1, a revocation named the job instead of its attempt.
+// Up to release 0.4.1, a cleanup named its job instead of its attempt and the exports that it had inspected.
 void migrate_cleanup_task(pb::ExportTask& task) {
   if (!task.unsuccessful_job_ids().empty() && task.step() == pb::ExportTask::revoke) {
     task.add_unsuccessful_attempts(task.marker().attempt() - 1);
   }
+  if (!task.unsuccessful_job_ids().empty() && task.step() == pb::ExportTask::remove) task.set_lacks_inspection(true);
   task.clear_unsuccessful_job_ids();
 }
 
@@ -53,6 +54,16 @@ std::set<std::uint64_t> ExportLedger::list_unsuccessful_attempts() const {
     attempts.insert(task.unsuccessful_attempts().begin(), task.unsuccessful_attempts().end());
   }
   return attempts;
+}
+
+std::set<std::uint64_t> ExportLedger::list_removed_part_ids() const {
+  std::set<std::uint64_t> part_ids;
+  for (const auto& [attempt, cleanup] : cleanups_) {
+    // The backups exist until that cleanup has ended.
+    if (cleanups_.contains(attempt + 1)) continue;
+    part_ids.insert(cleanup.record.task().removed_part_ids().begin(), cleanup.record.task().removed_part_ids().end());
+  }
+  return part_ids;
 }
 
 std::set<std::uint64_t> ExportLedger::list_changing_export_ids() const {
@@ -118,7 +129,8 @@ void ExportLedger::begin_publication(const std::string& job_id) {
   term_.catalog.commit();
 }
 
-void ExportLedger::stage_success(const std::string& job_id, const std::set<std::string>& completed_workers) {
+void ExportLedger::stage_success(const std::string& job_id, const std::set<std::string>& completed_workers,
+                                 const ExportParts& inspected_parts) {
   Cleanup& cleanup = find_running_job(job_id)->second;
   pb::ExportTask& task = *cleanup.record.mutable_task();
   if (task.has_begun_publication()) task.mutable_unsuccessful_attempts()->RemoveLast();
@@ -132,6 +144,11 @@ void ExportLedger::stage_success(const std::string& job_id, const std::set<std::
   task.set_step(pb::ExportTask::remove);
   task.mutable_marker()->set_attempt(task.marker().attempt() - 1);
   for (const std::string& worker : completed_workers) cleanup.workers.erase(worker);
+  std::set<std::uint64_t> part_ids;
+  for (const auto& [worker, part_id] : inspected_parts) {
+    if (part_id != 0 && completed_workers.contains(worker)) part_ids.insert(part_id);
+  }
+  task.mutable_removed_part_ids()->Assign(part_ids.begin(), part_ids.end());
 }
 
 void ExportLedger::stage_job_end(const std::string& job_id) {

@@ -9,6 +9,9 @@
 
 namespace pipesort::coordinator {
 
+// Each worker, with the part ID of each directory in which it has found a confirmed export.
+using ExportParts = std::set<std::pair<std::string, std::uint64_t>>;
+
 // Numbers the attempts of exports, and cleans up after them. A worker may hold files or a marker that must not stay:
 // because the job has not succeeded, or because it has succeeded while the worker or one of its roots was unreachable.
 // After a replacement, it also holds a backup of the old export. The ledger keeps a task for each such worker until it
@@ -22,6 +25,8 @@ class ExportLedger {
   std::set<std::uint64_t> list_unsuccessful_attempts() const;
   // Returns the exports whose files a pending cleanup may remove or link again. They must not be imported.
   std::set<std::uint64_t> list_changing_export_ids() const;
+  // Returns the parts of those exports that are gone, so that only copies of them can exist.
+  std::set<std::uint64_t> list_removed_part_ids() const;
 
   bool has_begun(const std::string& job_id) { return find_running_job(job_id) != cleanups_.end(); }
   // Returns the number that an attempt would get now. It is about the Unix time in milliseconds.
@@ -36,7 +41,8 @@ class ExportLedger {
   void begin_publication(const std::string& job_id);
   // An export must succeed in the same commit, and an unexport must end in it. `completed_workers` have a marker below
   // each of their roots.
-  void stage_success(const std::string& job_id, const std::set<std::string>& completed_workers);
+  void stage_success(const std::string& job_id, const std::set<std::string>& completed_workers,
+                     const ExportParts& inspected_parts = {});
   // Starts the cleanup after the commit. Ignores a job without an attempt.
   void stage_job_end(const std::string& job_id);
 

@@ -60,6 +60,7 @@ class JobContext {
   virtual std::vector<ManifestPointer> list_all_datasets() const = 0;
   // See ExportLedger.
   virtual std::set<std::uint64_t> list_changing_export_ids() const = 0;
+  virtual std::set<std::uint64_t> list_removed_part_ids() const = 0;
 
   // See the fields of JobRecord with these names.
   virtual const google::protobuf::RepeatedPtrField<std::string>& get_path_prefixes() const = 0;

@@ -106,6 +106,7 @@ class ExportJob final : public Job {
 
   void prepare_directories(const TaskOutcomes& outcomes) {
     refuse_imported_export_files(context_, task_, outcomes);
+    inspected_parts_ = list_inspected_parts(outcomes);
     begin_export_attempt(ledger_, outcomes, task_);
     run_step(pb::ExportTask::prepare, &ExportJob::write_files);
   }
@@ -148,7 +149,7 @@ class ExportJob final : public Job {
   void write_markers(const TaskOutcomes& /*outcomes*/) { run_step(pb::ExportTask::complete, &ExportJob::finish); }
 
   void finish(const TaskOutcomes& outcomes) {
-    ledger_.stage_success(context_.get_job_id(), list_completed_workers(outcomes));
+    ledger_.stage_success(context_.get_job_id(), list_completed_workers(outcomes), inspected_parts_);
     context_.succeed();
   }
 
@@ -161,6 +162,7 @@ class ExportJob final : public Job {
   std::set<std::string> failed_writers_;
   // The rest describes the current attempt. This is what the tasks of all participants have in common.
   pb::ExportTask task_;
+  ExportParts inspected_parts_;
   std::vector<std::string> participants_;
   std::map<std::string, std::vector<pb::Section>> assignment_;
   std::map<std::string, google::protobuf::RepeatedPtrField<std::string>> written_paths_;

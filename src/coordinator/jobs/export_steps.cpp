@@ -22,12 +22,12 @@ bool may_be_export_file(const std::filesystem::path& path, const pb::ExportTask&
   });
 }
 
+// Any worker may have imported from the root of one that has not answered, as over NFS.
 const pb::Replica* find_uninspected_replica(const pb::Manifest& manifest, const pb::ExportTask& task,
-                                            const std::set<std::string>& directories,
-                                            const std::set<std::string>& inspected_workers) {
+                                            const std::set<std::string>& directories) {
   for (const pb::DataFile* file : storage::list_files(manifest)) {
     for (const pb::Replica& replica : file->replicas()) {
-      if (inspected_workers.contains(replica.worker()) || !replica.has_imported()) continue;
+      if (!replica.has_imported()) continue;
       if (may_be_export_file(replica.imported().path(), task, directories)) return &replica;
     }
   }
@@ -75,12 +75,20 @@ void refuse_imported_export_files(JobContext& context, const pb::ExportTask& tas
   const ImportedFileSet removed_files(files);
   for (const ManifestPointer& dataset : context.list_all_datasets()) {
     const pb::Replica* replica = removed_files.find_replica(*dataset);
-    if (replica == nullptr && defers_removal)
-      replica = find_uninspected_replica(*dataset, task, directories, inspected_workers);
+    if (replica == nullptr && defers_removal) replica = find_uninspected_replica(*dataset, task, directories);
     if (replica == nullptr) continue;
     throw RefusedError("the job would remove worker {} path {}, which is an imported file of dataset {}",
                        replica->worker(), replica->imported().path(), dataset->header().name());
   }
+}
+
+ExportParts list_inspected_parts(const TaskOutcomes& outcomes) {
+  ExportParts parts;
+  for (const auto& [worker, outcome] : outcomes) {
+    for (const std::uint64_t part_id : outcome.report.dataset_result().export_part_ids())
+      parts.emplace(worker, part_id);
+  }
+  return parts;
 }
 
 std::set<std::string> list_completed_workers(const TaskOutcomes& outcomes) {

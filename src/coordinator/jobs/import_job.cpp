@@ -48,7 +48,10 @@ class ImportJob final : public Job {
 
   void handle_tick() override {
     if (!changing_file_) return;
-    if (!context_.list_changing_export_ids().contains(changing_file_->export_id)) return list_input();
+    if (!context_.list_changing_export_ids().contains(changing_file_->export_id) ||
+        context_.list_removed_part_ids().contains(changing_file_->part_id)) {
+      return list_input();
+    }
     if (context_.get_seconds() - listing_seconds_ < context_.get_options().failure_timeout_seconds) return;
     throw RefusedError(
         "{} belongs to an export that is being removed, replaced or restored; that ends when all workers are up and "
@@ -74,6 +77,7 @@ class ImportJob final : public Job {
       spec.mutable_list()->set_tallies_tmpfs_files(!is_shared() || worker == specs.begin()->first);
     }
     changing_export_ids_ = context_.list_changing_export_ids();
+    removed_part_ids_ = context_.list_removed_part_ids();
     changing_file_.reset();
     context_.set_phase("list");
     tasks_.run(std::move(specs), std::bind_front(&ImportJob::handle_listing, this));
@@ -88,7 +92,7 @@ class ImportJob final : public Job {
     require_import_answers(outcomes);
     require_complete_roots(request_, outcomes);
     changing_export_ids_.merge(context_.list_changing_export_ids());
-    changing_file_ = find_file_of_exports(outcomes, changing_export_ids_);
+    changing_file_ = find_file_of_exports(outcomes, changing_export_ids_, removed_part_ids_);
     listing_seconds_ = context_.get_seconds();
     if (changing_file_) return context_.set_phase("waiting_for_export");
     validate_imported_exports(request_, outcomes);
@@ -218,6 +222,8 @@ class ImportJob final : public Job {
   RetryBudget retries_;
   // Those at the start and at the end of the latest listing.
   std::set<std::uint64_t> changing_export_ids_;
+  // Those at its start.
+  std::set<std::uint64_t> removed_part_ids_;
   // Set while the job waits for the cleanup of that export.
   std::optional<FileOfExport> changing_file_;
   double listing_seconds_ = 0;

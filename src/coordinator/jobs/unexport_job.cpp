@@ -79,6 +79,7 @@ class UnexportJob final : public Job {
       require_usable_roots(outcomes);
       return context_.succeed();
     }
+    inspected_parts_ = list_inspected_parts(outcomes);
     begin_export_attempt(ledger_, outcomes, task_);
     run_step(pb::ExportTask::remove, std::bind_front(&UnexportJob::finish, this));
   }
@@ -94,7 +95,7 @@ class UnexportJob final : public Job {
           fmt::format("workers [{}] are down or have an unusable export root, and remove their files later",
                       fmt::join(workers, ", ")));
     }
-    ledger_.stage_success(context_.get_job_id(), completed_workers_);
+    ledger_.stage_success(context_.get_job_id(), completed_workers_, inspected_parts_);
     require_usable_roots(outcomes);
     context_.succeed();
   }
@@ -129,6 +130,7 @@ class UnexportJob final : public Job {
   ExportLedger& ledger_;
   TaskGroup tasks_;
   pb::ExportTask task_;
+  ExportParts inspected_parts_;
   std::set<std::string> directories_;
   // Of the step remove.
   std::set<std::string> completed_workers_;

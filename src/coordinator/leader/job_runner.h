@@ -101,6 +101,7 @@ class JobRunner final : public ResumableJobContext {
   ManifestPointer get_input(const std::string& name) const override;
   ManifestPointer find_replaced_dataset() const override;
   std::vector<ManifestPointer> list_all_datasets() const override;
+  std::set<std::uint64_t> list_removed_part_ids() const override { return cluster_.exports.list_removed_part_ids(); }
   std::set<std::uint64_t> list_changing_export_ids() const override {
     return cluster_.exports.list_changing_export_ids();
   }

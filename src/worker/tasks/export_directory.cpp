@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "io/file.h"
 #include "io/paths.h"
@@ -92,7 +93,16 @@ bool ExportDirectory::may_remove() const {
   const std::optional<CurrentMarker> current = find_current_marker(path_);
   if (!current || current->is_foreign()) return false;
   const std::optional<pb::ExportMarker> confirmed = find_confirmed_marker();
-  return !confirmed || std::ranges::count(task_->inspected_export_ids(), get_export_id(*confirmed)) > 0;
+  if (!confirmed || task_->lacks_inspection()) return true;
+  return std::ranges::count(task_->inspected_export_ids(), get_export_id(*confirmed)) > 0 &&
+         std::ranges::count(task_->removed_part_ids(), get_export_part_id(*confirmed)) == 0;
+}
+
+// An attempt is about the Unix time in milliseconds, and a rename of the directory changes its ctime.
+bool ExportDirectory::has_changed_since_attempt() const {
+  struct stat status {};
+  if (io::get_file_system().stat(path_, status) != 0) io::throw_errno("access", path_);
+  return std::cmp_greater(io::convert_status(status).ctime_ns / 1'000'000, task_->marker().attempt());
 }
 
 // The marker is read first, because a worker that shares the directory removes it last.
@@ -129,6 +139,7 @@ pb::DatasetTaskResult ExportDirectory::inspect() const {
                          path_.string(), marker->job_id());
     }
     result.add_export_ids(get_export_id(*marker));
+    result.add_export_part_ids(get_export_part_id(*marker));
   }
   if (task_->mode() != pb::ExportTask::unexport && !entries.foreign_names.empty()) {
     refuse_foreign_name(entries.foreign_names.front());
@@ -206,14 +217,18 @@ void ExportDirectory::claim(const std::stop_token& stop) const {
 void ExportDirectory::claim_and_run(const std::function<void()>& action) const {
   check_attempt();
   io::make_directories_durably(path_);
-  io::make_directory(staging_path_);
+  try {
+    io::make_directory(staging_path_);
+  } catch (const io::NoSpaceError&) {
+    // Their names are never used again, so this needs no claim.
+    for (const std::string& name : list_earlier_staging_names()) io::remove_tree(path_ / name);
+    io::make_directory(staging_path_);
+  }
   try {
     if (io::get_entry_type(staging_path_) == S_IFLNK) refuse_foreign_name(staging_path_.filename());
     check_attempt();
     // Before a refusal, since a replacement that has failed leaves its staged files beside the completed export.
-    for (const std::string& name : list_names(path_)) {
-      if (parse_staging_name(name).value_or(UINT64_MAX) < task_->marker().attempt()) remove_entry(name);
-    }
+    for (const std::string& name : list_earlier_staging_names()) remove_entry(name);
     action();
   } catch (const std::exception&) {
     release();
@@ -242,6 +257,14 @@ void ExportDirectory::retire() const {
   remove_files();
   io::sync_directory(path_);
   io::make_directory(staging_path_ / kRetirementTokenName);
+}
+
+std::vector<std::string> ExportDirectory::list_earlier_staging_names() const {
+  std::vector<std::string> names = list_names(path_);
+  std::erase_if(names, [this](const std::string& name) {
+    return parse_staging_name(name).value_or(UINT64_MAX) >= task_->marker().attempt();
+  });
+  return names;
 }
 
 std::vector<std::string> ExportDirectory::list_backup_names() const {
@@ -318,6 +341,7 @@ void ExportDirectory::remove() const {
     if (is_claimed()) release();
     return;
   }
+  if (task_->lacks_inspection() && holds_confirmed_export() && has_changed_since_attempt()) return;
   const auto remove_export = [this] {
     if (!may_remove()) return;
     for (const std::string& name : list_backup_names()) remove_entry(name);

@@ -50,6 +50,10 @@ std::uint64_t get_export_id(const pb::ExportMarker& marker) {
   return marker.attempt() > 0 ? marker.attempt() : compute_fingerprint(marker.job_id() + marker.checksum()) | 1;
 }
 
+std::uint64_t get_export_part_id(const pb::ExportMarker& marker) {
+  return marker.file_names().empty() ? 0 : compute_fingerprint(marker.file_names(0), get_export_id(marker));
+}
+
 bool CurrentMarker::owns_file(const std::string& file_name) const {
   if (is_foreign() || !storage::is_export_file_name(file_name)) return false;
   if (is_complete() || !content.file_names().empty()) {

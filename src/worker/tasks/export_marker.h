@@ -25,6 +25,9 @@ std::optional<pb::ExportMarker> read_marker(const std::filesystem::path& path);
 // Returns a nonzero value that all markers of one export share, under any name of its directory.
 std::uint64_t get_export_id(const pb::ExportMarker& marker);
 
+// Returns a value that tells the directories of one export apart, unless they have no files.
+std::uint64_t get_export_part_id(const pb::ExportMarker& marker);
+
 // The marker that describes the files of a directory.
 struct CurrentMarker {
   const char* name = nullptr;

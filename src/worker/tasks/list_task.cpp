@@ -1,4 +1,5 @@
 
+#include "io/paths.h"
 #include "io/small_file.h"
 #include "net/rpc/channel.h"
 #include "record/input_validation.h"
@@ -26,35 +27,57 @@ constexpr std::size_t kThreadsPerDisk = 2;
 // Recognizes the files of exports. It reads a marker once for consecutive files of a directory.
 class ExportRecognizer {
  public:
-  // Returns zero unless the _SUCCESS beside the file lists it.
-  std::uint64_t find_export_id(const std::filesystem::path& path) {
-    if (!storage::is_export_file_name(path.filename().native())) return 0;
+  // Sets the IDs of the file's export, if the _SUCCESS beside it lists it.
+  void set_export_ids(pb::ListedFile& listed) {
+    const std::filesystem::path path = listed.file().path();
+    if (!storage::is_export_file_name(path.filename().native())) return;
     if (std::exchange(directory_, path.parent_path()) != path.parent_path()) {
       marker_ = find_current_marker(directory_);
       // The file may have been reached through a symbolic link, or a replacement may have begun since the walk.
       if (marker_ && !marker_->is_complete()) {
         throw InvalidInputError("input file {:?} is unfinished: its directory has {}", path.string(), marker_->name);
       }
+      if (marker_) record_marker(*marker_);
     }
-    if (!marker_ || !marker_->owns_file(path.filename())) return 0;
-    const std::uint64_t export_id = get_export_id(marker_->content);
-    (*result_.mutable_export_file_counts())[export_id] = marker_->content.file_count();
-    return export_id;
+    if (!marker_ || !marker_->owns_file(path.filename())) return;
+    listed.set_export_id(get_export_id(marker_->content));
+    listed.set_export_part_id(get_export_part_id(marker_->content));
   }
 
   const pb::DatasetTaskResult& get_result() const { return result_; }
 
  private:
+  void record_marker(const CurrentMarker& marker) {
+    const pb::ExportMarker& content = marker.content;
+    (*result_.mutable_export_file_counts())[get_export_id(content)] = content.file_count();
+    (*result_.mutable_export_byte_counts())[get_export_id(content)] = content.record_count() * content.record_size();
+    for (const std::string& name : content.file_names()) {
+      if (!marker.owns_file(name) || io::is_present(directory_ / name)) continue;
+      (*result_.mutable_missing_export_files())[get_export_part_id(content)] = name;
+    }
+  }
+
   std::filesystem::path directory_;
   std::optional<CurrentMarker> marker_;
   pb::DatasetTaskResult result_;
 };
 
+// A disk counts as usable for some seconds after it has been unmounted.
+bool is_disk_present(const io::Disk& disk, const storage::RootCalls& calls) {
+  try {
+    return disk.is_usable() &&
+           calls.run(disk.get_directory(), [path = disk.get_directory()] { return io::is_present(path); });
+  } catch (const IoError&) {
+    return false;
+  }
+}
+
 // Returns a failed disk whose mount point may be, contain or lie below `root`, or null.
-const io::Disk* find_missing_disk(const io::DiskSet& disks, const std::filesystem::path& root) {
+const io::Disk* find_missing_disk(const io::DiskSet& disks, const storage::RootCalls& calls,
+                                  const std::filesystem::path& root) {
   for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
     const io::Disk& disk = disks.get_disk(index);
-    if (!disk.is_usable() && storage::is_within_directory(disk.get_directory(), root)) return &disk;
+    if (storage::is_within_directory(disk.get_directory(), root) && !is_disk_present(disk, calls)) return &disk;
   }
   return find_failed_disk_of_root(disks, root);
 }
@@ -99,7 +122,7 @@ pb::ListedFile describe_match(const TaskRun& run, const GlobMatch& match, const 
       match.path, [path = match.path, replica, layout, exports, roots = calls.share_roots(), spec = run.share_spec()] {
         require_path_prefix(replica.imported().path(), *roots, spec->list().path_prefixes());
         pb::ListedFile inspected = inspect_match(path, replica, layout);
-        inspected.set_export_id(exports->find_export_id(replica.imported().path()));
+        exports->set_export_ids(inspected);
         return inspected;
       });
   listed.set_relative_path(std::filesystem::path(match.path).lexically_relative(*match.root));
@@ -182,7 +205,7 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     for (std::string& part : parts) *result.mutable_serialized_listing() += std::string(std::move(part));
   }
   for (const std::filesystem::path& root : run.get_context().import_roots) {
-    const io::Disk* disk = find_missing_disk(*run.get_context().disks, root);
+    const io::Disk* disk = find_missing_disk(*run.get_context().disks, calls, root);
     if (disk == nullptr) continue;
     if (record_skip) record_skip();
     result.add_import_root_failures(

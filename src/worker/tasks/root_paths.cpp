@@ -135,7 +135,7 @@ class RootWalker {
             "files",
             root_.string());
       }
-      if (path != root_) require_permission(path);
+      if (path != root_) validate_link_target(path);
       visit(path, pattern, 0);
     } catch (const IoError&) {
       result_.error = std::current_exception();
@@ -177,13 +177,18 @@ class RootWalker {
       throw InvalidInputError("path {:?} is a symbolic link whose target is missing or outside the import roots",
                               path.string());
     }
-    require_permission(io::resolve_path(path));
+    validate_link_target(io::resolve_path(path));
     return io::get_file_type(path);
   }
 
-  void require_permission(const fs::path& resolved_path) const {
+  void validate_link_target(const fs::path& resolved_path) const {
     require_path_prefix(io::get_file_type(resolved_path) == S_IFDIR ? resolved_path / "" : resolved_path,
                         request_.roots, request_.prefixes);
+    const fs::path* root = find_containing_root(resolved_path, request_.roots);
+    for (fs::path parent = resolved_path.parent_path();
+         root != nullptr && parent.native().size() > root->native().size(); parent = parent.parent_path()) {
+      storage::reject_unfinished_directory(parent);
+    }
   }
 
   // Returns a list instead of an iterator, so that the walk holds one descriptor at a time.

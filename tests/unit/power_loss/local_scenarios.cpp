@@ -201,7 +201,7 @@ Files make_export_files(std::size_t file_count) {
 }
 
 // A further attempt of a job replaces the completed first one, and the cleanup after the job removes it.
-History record_export_retry() {
+History record_export_retry(void (worker::ExportDirectory::*clean_up)() const) {
   RecordingFileSystem file_system;
   const fs::path path = file_system.get_root() / "export";
   const auto exports = std::make_shared<std::set<Files>>(std::set{make_export_files(2), make_export_files(3)});
@@ -212,9 +212,11 @@ History record_export_retry() {
     attempt.claim();
     attempt.complete(files);
   }
-  ExportAttempt(path, ++attempt_number).directory.remove();
-  file_system.set_guarantee({"is empty", "export", [](const fs::path& copy_path) {
-                               require_true(io::list_names(copy_path).empty(), "an entry is back");
+  (ExportAttempt(path, ++attempt_number).directory.*clean_up)();
+  std::vector<std::string> expected_names;
+  if (clean_up == &worker::ExportDirectory::revoke) expected_names = {"_INCOMPLETE"};
+  file_system.set_guarantee({"has been cleaned up", "export", [expected_names](const fs::path& copy_path) {
+                               require_true(io::list_names(copy_path) == expected_names, "an entry is back");
                              }});
   return file_system.get_history();
 }
@@ -367,7 +369,8 @@ std::vector<Scenario> list_local_scenarios() {
           {"Deletion", record_deletion},
           {"DiskMarkerLeaderAndCalibration", record_worker_metadata},
           {"SortFile", record_sort_file},
-          {"ExportRetry", record_export_retry},
+          {"ExportRetry", [] { return record_export_retry(&worker::ExportDirectory::revoke); }},
+          {"ExportRemoval", [] { return record_export_retry(&worker::ExportDirectory::remove); }},
           {"ExportRemovalWithoutSpace", record_export_removal_without_space},
           {"ExportRetirement", record_export_retirement},
           {"ExportReplacement", record_export_replacement},

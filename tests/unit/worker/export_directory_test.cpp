@@ -359,6 +359,16 @@ TEST_F(ExportReplacementTest, RemovalLeavesAConfirmedExportThatItsJobHasNotInspe
   expect_export(1, "old");
 }
 
+TEST_F(ExportReplacementTest, RemovalWithoutAnInspectionTakesOnlyADirectoryThatIsOlderThanItsJob) {
+  for (const std::uint64_t attempt : {std::uint64_t{2}, std::uint64_t{INT64_MAX}}) {
+    expect_export(1, "old");
+    const ExportDirectory removal = make_replacement(attempt, pb::ExportTask::remove);
+    tasks_.back().set_lacks_inspection(true);
+    removal.remove();
+  }
+  EXPECT_TRUE(read_directory().empty());
+}
+
 TEST_F(ExportDirectoryTest, CompletedAttemptCannotBeClaimedAgain) {
   run_steps(list_steps(make_attempt(1), "records"));
   EXPECT_THROW(make_attempt(1).claim(), SupersededError);

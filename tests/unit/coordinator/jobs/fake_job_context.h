@@ -93,6 +93,7 @@ class FakeJobContext final : public JobContext {
   ManifestPointer find_replaced_dataset() const override { return replaced_dataset; }
   std::vector<ManifestPointer> list_all_datasets() const override { return {get_input("data")}; }
   std::set<std::uint64_t> list_changing_export_ids() const override { return {}; }
+  std::set<std::uint64_t> list_removed_part_ids() const override { return {}; }
   const google::protobuf::RepeatedPtrField<std::string>& get_path_prefixes() const override {
     return pb::ListTask::default_instance().path_prefixes();
   }
