@@ -15,14 +15,14 @@ timeout.
 
 ## Fix
 
-For this check, the worker leaves out the roots that it cannot use, reports that, and still lists the others. The
-coordinator stops waiting for a worker that does not answer.
+For this check, the worker leaves out the roots that it cannot use, reports that, and still lists the others. A
+root that hangs for `io_timeout` is one of those.
 
 ## Cost
 
-A rerun waits for that timeout while a root hangs.
+A rerun waits for that timeout while a root hangs, and can exit with 5 once.
 
 ## Tests
 
 `test_copied_import_reruns.py`: `test_missing_import_root_neither_fails_a_rerun_nor_hides_a_correction`,
-`test_hung_import_root_does_not_fail_a_rerun`.
+`test_hung_import_root_neither_fails_a_rerun_nor_hides_a_correction`.
