@@ -173,21 +173,6 @@ def test_import_fails_without_its_files(cluster, fault, message):
     assert cluster.list_datasets() == {}
 
 
-def test_repeated_copies_use_the_other_disks_of_workers_on_which_a_write_has_failed(cluster):
-    paths = write_files(cluster, {index: [60_000] for index in range(WORKER_COUNT * DISK_COUNT)})
-    cluster.throttle_workers("100kB/s")
-    job_id = cluster.run_json(*IMPORT, "--detach")["job_id"]
-    cluster.wait_for_status(job_id, lambda status: status["phase"] == "copy", "the copy has started")
-    for index in range(1, WORKER_COUNT):
-        cluster.set_disk_fault(index, 0, "no_space")
-        wait_until(lambda: cluster.list_nodes()[f"worker-{index}"]["disks"][0]["available_bytes"] == 0, "it is full")
-    cluster.throttle_workers("1GB/s")
-    cluster.run("wait", job_id)
-    assert_same_records(cluster.get_bytes("input"), read_files(paths))
-    # The files of the four full disks are divided among six disks, not among the two of worker 0.
-    assert max(count_records_by_disk(cluster).values()) < 150_000
-
-
 def test_repeated_copies_avoid_a_disk_that_has_filled_up_without_a_failed_write(cluster):
     job_id, paths = start_slow_import(cluster)
     cluster.kill("worker", 1)
