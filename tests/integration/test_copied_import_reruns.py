@@ -210,3 +210,13 @@ def test_import_of_many_files_is_confirmed_while_a_sort_runs(start_cluster):
     cluster.wait_for_status("sort", lambda status: status["phase"] == "exchange", "the exchange has begun")
     cluster.client_config.write_text('retry_timeout = "10s"\n' + cluster.client_config.read_text())
     cluster.run(*command)
+
+
+@pytest.mark.xfail(strict=True, reason="a rerun must work with a machine dead, and cannot read that machine's files")
+def test_correction_is_noticed_on_a_worker_that_is_down(start_cluster):
+    cluster = start_cluster(nodes=5, disks=1, failure_timeout="2s")
+    paths = deliver_files(cluster, "night")
+    command = import_night(cluster)
+    paths[0].write_bytes(make_records(10))
+    cluster.kill_workers_and_wait(0)
+    assert cluster.run(*command, expected_exit_code=None).exit_code != 0

@@ -156,3 +156,10 @@ def test_retry_under_the_id_of_an_attempt_merges_once(start_cluster, job_ids):
     for job_id in job_ids:
         assert cluster.run_json(*MERGE, "--retry-failed", "--job-id", job_id)["job_id"] == "merge.3"
     assert_same_records(cluster.get_bytes("history"), sort_records(BASE + FEED))
+
+
+@pytest.mark.xfail(strict=True, reason="only --retry-failed lets a job run under another ID than the requested one")
+def test_job_id_of_another_client_does_not_refuse_a_job_without_retries(cluster):
+    options = ["--records", 1, "--job-id", "taken"]
+    NamedClient(cluster, "writer", "other-team").run("generate", "theirs", *options)
+    cluster.run("generate", "ours", *options)

@@ -206,3 +206,13 @@ def test_unexport_through_a_symbolic_link_waits_for_an_earlier_export(busy_clust
     link_export_directories(busy_cluster)
     submit_job(busy_cluster, "export", "export", "history", "2027/night")
     assert busy_cluster.run_json("unexport", "current/night", "--detach")["state"] == "queued"
+
+
+@pytest.mark.xfail(strict=True, reason="no job waits for an open stream, whose producer may be waiting for that job")
+def test_merge_reads_the_feed_of_a_put_with_an_open_stream(cluster):
+    put_inputs(cluster)
+    client = start_stream_put(cluster, "feed", "open-stream", "--replace")
+    submit_job(cluster, "after-stream", *MERGE)
+    client.wait(stdin_bytes=LATER)
+    cluster.run("wait", "after-stream")
+    assert_same_records(cluster.get_bytes("history"), sort_records(HISTORY + LATER))
