@@ -17,11 +17,15 @@ unreliable as the faulty worker. Parity could not replace both beside the lost o
 **Fix.** If parity cannot replace all unreliable holders, the planner replaces those that have left repeatedly, and
 trusts the others.
 
+The test then still failed in 3 of 5 runs, at the commit. The faulty worker had finished some output before its eviction,
+and could not send it to get parity. The [eviction at the commit](bug-a-3-isolated-worker.md) exempted workers that had been evicted
+already, in order to end. It now exempts only those whose output it has had sorted again.
+
 A failed rebuild still counts against the rebuilder. It took three faults to cause one, and only failures beyond the
 median count, so a source that fails all rebuilders disqualifies few. If only the rebuilder cannot reach the source,
 the count is what moves the work elsewhere.
 
 **Cost.** The planner computes the protection of each input a second time.
 
-**Test.** `test_corrupting_worker_is_left_out_after_a_loss_and_the_eviction_of_a_healthy_peer` fails on 0.4.1, and takes
-four rounds with the fix.
+**Test.** `test_corrupting_worker_is_left_out_after_a_loss_and_the_eviction_of_a_healthy_peer` fails on 0.4.1. With
+both fixes it passed 24 of 24 runs, 11 of them with a fifth round for that output.

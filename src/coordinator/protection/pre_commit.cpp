@@ -76,9 +76,9 @@ bool lacks_rack_protection(const pb::Manifest& manifest, const WorkerMap& worker
 
 }  // namespace
 
-void PreCommit::enable_eviction(std::set<std::string> evicted_workers) {
+void PreCommit::enable_eviction(const std::set<std::string>& evicted_workers, std::set<std::string> isolated_workers) {
   encoding_.avoid_workers(evicted_workers);
-  evicted_workers_ = std::move(evicted_workers);
+  earlier_isolated_workers_ = std::move(isolated_workers);
 }
 
 void PreCommit::start(pb::Manifest manifest, Callback on_done) {
@@ -250,7 +250,7 @@ void PreCommit::give_up_rebuilding(const std::string& reason) {
 // Each attempt has used other peers. If the files of only a few holders still lack protection, these are at fault.
 bool PreCommit::find_isolated_workers() {
   const std::string& cause = has_parity() ? encoding_failure_ : copy_failure_;
-  if (!evicted_workers_ || cause.empty() || is_encoding_out_of_space_) return false;
+  if (!earlier_isolated_workers_ || cause.empty() || is_encoding_out_of_space_) return false;
   const WorkerMap& workers = context_.get_workers();
   const storage::ParityIndex index(borrow_manifest(result_.manifest));
   const Protection protection(index, workers);
@@ -265,7 +265,7 @@ bool PreCommit::find_isolated_workers() {
       if (protection.get_file_tolerance(file) > tolerance) continue;
       file_ids.push_back(file.id());
       for (const pb::Replica& replica : file.replicas()) {
-        if (evicted_workers_->contains(replica.worker())) return false;
+        if (earlier_isolated_workers_->contains(replica.worker())) return false;
         holders.insert(replica.worker());
         domains.insert(workers.at(replica.worker()).failure_domain);
       }

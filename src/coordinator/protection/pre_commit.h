@@ -40,8 +40,9 @@ class PreCommit {
   explicit PreCommit(JobContext& context) : context_(context), tasks_(context), encoding_(context), retries_(context) {}
 
   // For a job that can write lost files again on other workers. Files then also count as lost if their holder cannot
-  // get them protected, unless it is one of the `evicted_workers` already. Those get no parity if others can take it.
-  void enable_eviction(std::set<std::string> evicted_workers);
+  // get them protected, unless it is among the `isolated_workers` of an earlier commit. The `evicted_workers` get no
+  // parity if others can take it.
+  void enable_eviction(const std::set<std::string>& evicted_workers, std::set<std::string> isolated_workers);
 
   // `manifest` is the job's output, with record_size and replica_count set. `on_done` may destroy this object or call
   // start() again, and is called from inside start() if no task is needed. Repeated failures are thrown as an Error.
@@ -83,7 +84,7 @@ class PreCommit {
   std::set<std::string> avoided_workers_;
   DiskIdSet avoided_disks_;
   // Present after enable_eviction().
-  std::optional<std::set<std::string>> evicted_workers_;
+  std::optional<std::set<std::string>> earlier_isolated_workers_;
   // Of the holders, when the current confirmation started.
   std::map<std::string, std::uint64_t> incarnations_;
   // Why the latest copies are incomplete, or empty.

@@ -272,7 +272,7 @@ void SortJob::start_commit() {
   context_.reserve_space({});
   pre_commit_ = std::make_unique<PreCommit>(context_);
   if (parameters_.shape.has_protected_input())
-    pre_commit_->enable_eviction(list_evicted_workers(progress_, context_.get_workers()));
+    pre_commit_->enable_eviction(list_evicted_workers(progress_, context_.get_workers()), isolated_workers_);
   pre_commit_->start(std::move(manifest), [this](PreCommitResult result) { handle_pre_commit(std::move(result)); });
 }
 
@@ -302,6 +302,7 @@ void SortJob::handle_pre_commit(PreCommitResult result) {
     context_.publish(std::move(result.manifest));
     return;
   }
+  isolated_workers_.insert(result.isolated_workers.begin(), result.isolated_workers.end());
   std::ranges::sort(result.lost_file_ids);
   const int lost_count = remove_finished_partitions(progress_, [&](const pb::FinishedRange& finished) {
     return std::ranges::any_of(finished.partition().files(), [&](const pb::DataFile& file) {

@@ -49,6 +49,8 @@ class SortJob final : public Job {
   // At most one of these two exists.
   std::unique_ptr<RoundController> round_;
   std::unique_ptr<PreCommit> pre_commit_;
+  // Their output could not be protected, and has been sorted again once.
+  std::set<std::string> isolated_workers_;
   std::uint32_t aborted_round_count_ = 0;
   bool has_redone_scattered_partitions_ = false;
   std::optional<double> wait_start_seconds_;
