@@ -129,6 +129,16 @@ pb::ListedFile describe_match(const TaskRun& run, const GlobMatch& match, const 
   return listed;
 }
 
+void add_tmpfs_tally(TaskRun& run, const std::string& path, const record::InputLayout& layout,
+                     const std::function<void()>& reserve_buffers, pb::ListedFile& listed,
+                     const std::stop_token& stop) {
+  const storage::RootCalls& calls = run.get_context().storage.store->get_import_calls();
+  if (!run.get_spec().list().tallies_tmpfs_files() || !needs_tmpfs_tally(calls, path, listed.file().size())) return;
+  reserve_buffers();
+  const auto report_bytes = [&](std::size_t size) { run.add_processed_bytes(size); };
+  *listed.mutable_tally() = tally_tmpfs_file(calls, path, layout, report_bytes, stop).to_message();
+}
+
 }  // namespace
 
 void run_list_task(TaskRun& run, const std::stop_token& stop) {
@@ -154,14 +164,9 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   }
   const std::size_t thread_count = kThreadsPerDisk * run.get_context().disks->get_disk_count();
   bool has_tally_buffers = false;
-  const auto add_tally = [&](const std::string& path, pb::ListedFile& listed) {
-    if (!task.tallies_tmpfs_files() || !needs_tmpfs_tally(calls, path, listed.file().size())) return;
-    {
-      const MutexLock lock(mutex);
-      if (!std::exchange(has_tally_buffers, true)) reserve_memory(thread_count * get_tally_buffer_size(layout));
-    }
-    const auto report_bytes = [&](std::size_t size) { run.add_processed_bytes(size); };
-    *listed.mutable_tally() = tally_tmpfs_file(calls, path, layout, report_bytes, stop).to_message();
+  const auto reserve_tally_buffers = [&] {
+    const MutexLock lock(mutex);
+    if (!std::exchange(has_tally_buffers, true)) reserve_memory(thread_count * get_tally_buffer_size(layout));
   };
   const auto serialize_match = [&](int glob_index, const GlobMatch& match,
                                    const std::shared_ptr<ExportRecognizer>& exports) {
@@ -175,7 +180,7 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
       return std::string();
     }
     entry.mutable_listed_files(0)->set_glob_index(glob_index);
-    add_tally(match.path, *entry.mutable_listed_files(0));
+    add_tmpfs_tally(run, match.path, layout, reserve_tally_buffers, *entry.mutable_listed_files(0), stop);
     std::string bytes = entry.SerializeAsString();
     const MutexLock lock(mutex);
     ++file_count;
