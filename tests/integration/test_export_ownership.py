@@ -108,6 +108,15 @@ def test_copy_of_a_removed_export_can_be_imported_and_restored_while_a_worker_is
     assert_same_records(read_export([root / "night"]), OLD_RECORDS)
 
 
+@pytest.mark.xfail(strict=True, reason="a copy has the marker of the directory whose removal is pending")
+def test_copy_of_the_directory_of_a_down_worker_can_be_imported(cluster):
+    cluster.run("export", "data", "night")
+    shutil.copytree(cluster.list_disks(2)[0] / "export/night", cluster.list_disks(0)[0] / "import/copy")
+    cluster.kill_workers_and_wait(2)
+    cluster.run("unexport", "night")
+    cluster.run("import", "archive", "--glob", "copy", "--worker", "worker-0")
+
+
 def test_cancelled_retry_keeps_the_confirmed_export(cluster):
     cluster.run(*RETRY)
     cluster.put_bytes("data", NEW_RECORDS, "--replace")

@@ -241,6 +241,12 @@ def test_new_leader_knows_that_a_stopped_worker_holds_an_export(cluster):
     assert "[night]" in cluster.run("nodes", "remove", "worker-0", expected_exit_code=EXIT_REFUSED).stderr
 
 
+@pytest.mark.xfail(strict=True, reason="only a draining worker is asked for its exports")
+def test_worker_that_has_died_with_an_export_is_removed_only_by_force(cluster):
+    cluster.kill_workers_and_wait(0)
+    cluster.run("nodes", "remove", "worker-0", expected_exit_code=EXIT_REFUSED)
+
+
 def test_returning_worker_runs_more_than_100_cleanups(cluster):
     cluster.kill_workers_and_wait(0)
     cluster.run("unexport", "night")

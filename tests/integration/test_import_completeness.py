@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.disk_images import use_disk_images
 from harness.exports import list_export_directories, list_exported_files, make_exports_importable, restart_with_roots
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT
 from harness.records import assert_same_records, make_records
@@ -75,6 +76,18 @@ def test_mount_point_of_an_unmounted_disk_is_no_empty_root(start_cluster, case):
     wait_until(lambda: cluster.list_nodes()["worker-0"]["disks"][1]["failure"], "the disk has failed")
     assert cluster.run_json("export", "raw", "copy")["counters"]["export_root_skipped"] == 1
     assert list(mount_points[1].iterdir()) == []
+
+
+@pytest.mark.xfail(strict=True, reason="an empty mount point is recognized only by a failed disk of the worker")
+def test_mount_point_of_a_volume_without_a_disk_is_no_empty_root(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    roots = [cluster.directory / f"disk-{index}" for index in range(2)]
+    for root in roots:
+        write_file(root / "part", RECORDS)
+    restart_with_roots(cluster, lambda _: roots)
+    with use_disk_images(cluster, roots[1:]) as [image]:
+        image.unmount()
+        assert cluster.run("import", "raw", "--glob", "part", expected_exit_code=None).exit_code != 0
 
 
 def test_restarted_import_needs_the_files_of_its_first_listing(start_cluster):
