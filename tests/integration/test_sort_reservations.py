@@ -5,6 +5,7 @@ from contextlib import ExitStack
 
 import pytest
 from harness.program import EXIT_REFUSED
+from harness.records import make_records
 from harness.small_disks import resize_disk, use_small_disks
 from harness.sort_passes import SECOND_PASS, wait_for_passes
 from harness.waiting import wait_until
@@ -85,3 +86,37 @@ def test_small_failure_domain_needs_room_for_the_replicas_of_a_large_one(start_s
     assert "worker-5" in cluster.run("sort", *arguments, "--dry-run", expected_exit_code=EXIT_REFUSED).stderr
     set_free_space(cluster, 3.1 * reserved_bytes)
     assert not {"dataset_degraded", "replicas_copied"} & set(cluster.run_json("sort", *arguments)["counters"])
+
+
+def test_preempted_sort_keeps_its_space(start_small_cluster):
+    cluster = start_small_cluster(3)
+    cluster.run("generate", "input", "--records", 900_000)
+    set_free_space(cluster, 189e6)
+    cluster.throttle_workers("1MB/s")
+    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--detach")
+    wait_for_passes(cluster, JOB_ID, 0)
+    urgent_options = ["--priority", 5, "--deadline", "1s", "--job-id", "urgent", "--detach"]
+    cluster.run("generate", "urgent", "--records", 2_200_000, *urgent_options)
+    cluster.wait_for_status(JOB_ID, lambda status: "job_preempted" in status["counters"], "the sort is preempted")
+    assert finish_sort(cluster, "output")["job_preempted"] == 1
+    assert "not enough disk space" in cluster.run("wait", "urgent", expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_sort_waits_for_the_reservation_of_an_upload(start_small_cluster, tmp_path):
+    cluster = start_small_cluster(3)
+    cluster.run("generate", "input", "--records", 300_000)
+    set_free_space(cluster, 1.1 * get_reserved_bytes(cluster, "input", "output"))
+    (tmp_path / "feed").write_bytes(make_records(450_000))
+    cluster.throttle_workers("20kB/s")
+    upload = cluster.spawn("put", "feed", tmp_path / "feed", "--job-id", "upload")
+    wait_until(
+        lambda: any(job["job_id"] == "upload" and job["state"] == "running" for job in cluster.run_json("jobs")["jobs"]),
+        "the upload runs",
+    )
+    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--detach")
+    # A later job does not wait behind the sort.
+    cluster.run("generate", "empty", "--records", 0)
+    assert cluster.run_json("status", JOB_ID)["state"] == "queued"
+    cluster.run("cancel", "upload")
+    finish_sort(cluster, "output")
+    upload.wait(expected_exit_code=None)

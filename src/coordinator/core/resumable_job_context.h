@@ -16,7 +16,8 @@ class ResumableJobContext : public JobContext {
   // For a job without tasks. Returns whether it has a memory budget, and otherwise queues it for one. A preempted job
   // loses its budget here.
   virtual bool try_acquire_budget() = 0;
-  // For a job without tasks. Gives up its memory budget, its place in the queue for one, and its reserved space.
+  // For a job without tasks. Gives up its memory budget and its place in the queue for one. It keeps its reserved
+  // space.
   virtual void release_budget() = 0;
   // For a job without tasks. Declares that it needs no placement before that of get_input(), so that the files which a
   // repair has replaced can be deleted.

@@ -196,6 +196,8 @@ void JobRunner::start(bool may_wait_for_space, pb::SortProgress progress) {
 
 bool JobRunner::try_wait_for_space(bool may_wait_for_space) {
   if (may_wait_for_space && fits_alone_) {
+    if (!record_.status().counters().contains("space_wait"))
+      add_event("space_wait", "other jobs have reserved the disk space");
     shortage_seconds_.reset();
     return true;
   }
@@ -267,7 +269,6 @@ void JobRunner::release_budget() {
   stage_record();
   budget_ = make_empty_budget();
   is_suspending_ = false;
-  reserve_space({});
   stage_record();
   needs_scheduling_ = true;
 }

@@ -49,6 +49,10 @@ bool would_miss_deadline(const pb::JobStatus& status) {
          (status.remaining_is_lower_bound() ? kUnknownWaitFraction : 1) * deadline_seconds;
 }
 
+bool is_waiting_for_reservations(const JobRunner& job) {
+  return !job.is_running() && job.get_record().status().counters().contains("space_wait");
+}
+
 QueueWait get_wait_after(const pb::JobStatus& status) {
   return {status.remaining_seconds(), status.remaining_is_lower_bound()};
 }
@@ -184,9 +188,13 @@ bool JobScheduler::schedule_jobs() {
     if (job->is_waiting_for_budget()) {
       const std::optional<std::size_t> demand_bytes = job->get_reserve_demand(reserve_bytes_);
       const std::optional<pb::MemoryBudget> budget = find_free_budget(*job, demand_bytes);
-      // The jobs that have a budget will end, and their reservations count what they have written a second time.
-      if (budget) job->grant_budget(*budget, std::ranges::any_of(jobs_, &JobRunner::has_budget));
+      // The running jobs will release their reservations, which count what they have written a second time.
+      if (budget) job->grant_budget(*budget, std::ranges::any_of(jobs_, &JobRunner::is_running));
       if (job->is_waiting_for_budget()) {
+        // The space belongs to jobs without a budget, which may need one to end, or may never end.
+        if (is_waiting_for_reservations(*job) && std::ranges::none_of(jobs_, &JobRunner::has_budget) &&
+            std::ranges::any_of(jobs_, &JobRunner::is_running))
+          continue;
         // A large job that finds the main pool free waits for the disk space or the memory of small jobs.
         is_reserve_blocked_ |= demand_bytes || find_main_holder() == nullptr;
         is_main_blocked_ |= !demand_bytes;
@@ -244,7 +252,8 @@ bool JobScheduler::preempt_for_deadline() {
     if (next_jobs.empty()) next_jobs = find_next_jobs();
     if (next_jobs.empty()) return false;
     JobRunner* const victim = next_jobs.contains(job) ? choose_victim(*next_jobs.at(job)) : nullptr;
-    if (victim == nullptr) continue;
+    // A preempted sort keeps its space.
+    if (victim == nullptr || is_waiting_for_reservations(*next_jobs.at(job))) continue;
     if (waits.empty()) waits = estimate_waits();
     if (!would_miss_deadline(job->get_status(waits.at(job)))) continue;
     next_jobs.at(job)->mark_urgent();
