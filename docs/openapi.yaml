@@ -524,6 +524,7 @@ components:
       additionalProperties: false
       properties:
         columns: {type: array, items: {$ref: "#/components/schemas/ParityColumn"}}
+        is_unverified: {type: boolean, description: "Release 0.4.0 or 0.4.1 may have computed it wrongly. A repair replaces it."}
         files: {type: array, items: {$ref: "#/components/schemas/DataFile"}}
     ParityColumn:
       type: object

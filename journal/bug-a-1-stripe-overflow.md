@@ -25,16 +25,19 @@ input. The writer derives a unit's index from the file's size, and throws unless
 
 - The merge computes the checksums of all blocks before it checks the records. When a stripe's transfers have ended,
   `StripeVerifier` compares its buffer with them. A difference fails the task, and another round sorts the range.
-- Shifted units leave a trace in the manifest: a unit with a stripe boundary is in two rows. When a manifest of 0.4.0 or
-  0.4.1 is loaded, all units of such a file become erasures. The dataset is then degraded, no reader uses that parity,
-  and a repair encodes it again. If an earlier repair has replaced one of the two rows, only a scrub finds the rest.
+- When a manifest of 0.4.0 or 0.4.1 is loaded, each group with a file whose stripes are not whole units is marked as
+  unverified. It counts for no tolerated loss, so a repair replaces it. Clients do not rebuild from it. A repair does,
+  but keeps the partition unreadable until it has the right tally. The first version instead erased the parity of files
+  with a boundary unit in two rows. A tester, which is a model, showed that this both discarded right parity after an
+  earlier repair, and missed wrong parity.
 - A scrub compares each sorted partition with the tally of its proof. One that differs is marked in the manifest. The
   scrub exits with 1, the dataset is `unavailable`, and readers refuse that partition.
 
 The first verifier read a buffer when the pool handed it out again. That raised a false alarm after a disk had failed,
 because the pool replaces memory that such a disk may still use. It therefore runs before the release.
 
-The tester's script was run 24 times with 0.4.1. Three runs published corrupt records, and had one or two wrong lookups
+With that first version, the tester's script was run
+24 times with 0.4.1. Three runs published corrupt records, and had one or two wrong lookups
 each. Their clusters were then started with the new program, one of them after a scrub by 0.4.1. In all three, `repair
 --scrub` exited with 1, the dataset was `unavailable`, and no lookup was wrong afterwards. Before that scrub, only the
 dataset that 0.4.1 had already rebuilt still gave a wrong lookup.

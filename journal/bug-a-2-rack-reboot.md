@@ -12,6 +12,9 @@ the old dataset survives a rack and the output does not, unless the cluster has 
 protection. Other output without it has the event `rack_protection_missing`. A rack that is still down at the commit is
 not waited for.
 
+The first version also failed a replacement if only the workers that are down would have allowed rack protection. A
+tester showed that one dead worker of 17 then failed every merge, so only the live workers count.
+
 **Cost.** After such a reboot, the job reads its output once more and sends it through the uplinks, as the repair did
 afterwards.
 

@@ -15,6 +15,7 @@ from harness.cluster import MEMORY_DIRECTORY, Cluster
 from harness.program import EXIT_FAILED
 from harness.records import assert_same_records
 from harness.sort_passes import SECOND_PASS, wait_for_passes
+from harness.waiting import wait_until
 
 ARCHIVE_PATH = Path(__file__).parent / "data" / "damaged-cluster-0.4.1.tar.xz"
 RECORD_SIZE = 32760
@@ -105,13 +106,23 @@ def test_scrub_finds_corrupt_records_whose_blocks_have_valid_checksums(cluster):
     assert counts["wrong"] == 0 and 0 < counts["failed"] < counts["right"]
 
 
-def test_lookups_do_not_use_wrong_parity_before_a_scrub(cluster):
+@pytest.mark.parametrize("has_repair", [False, True])
+def test_lookups_do_not_use_wrong_parity_before_a_scrub(cluster, has_repair):
     for path in cluster.directory.glob("worker-0/disk-*/data/*/*.dat"):
         path.unlink()
     cluster.start()
+    if has_repair:
+        cluster.run("repair", expected_exit_code=EXIT_FAILED)
     counts = count_lookup_outcomes(cluster, "sorted")
     assert counts["wrong"] == 0 and counts["right"] > 0
-    assert cluster.list_datasets()["sorted"]["health"] == "unavailable"
+    dataset = cluster.list_datasets()["sorted"]
+    assert dataset["health"] != "healthy" and dataset["tolerated_loss_count"] <= 0
+
+
+def test_unverified_parity_is_replaced_without_a_command(cluster):
+    cluster.start()
+    wait_until(lambda: cluster.list_datasets()["sorted"]["health"] == "healthy", "the dataset is repaired")
+    assert "wrong_parity_found" not in cluster.run_json("repair", "--scrub")["counters"]
 
 
 if __name__ == "__main__":

@@ -20,3 +20,12 @@ def test_history_survives_a_rack_directly_after_a_small_merge(start_cluster, wor
     cluster.run("sort", "history", "feed", "history", "--replace", protection)
     cluster.kill_workers_and_wait(*rack_indexes)
     assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS * (1 + len(rack_indexes))))
+
+
+def test_merge_succeeds_although_a_dead_worker_prevents_parity_across_racks(start_cluster):
+    cluster = start_cluster(nodes=17, racks=8, disks=1, memory="64MiB", failure_timeout="3s")
+    cluster.put_bytes("history", RECORDS * 10)
+    cluster.kill_workers_and_wait(5)
+    cluster.run("repair")
+    cluster.run("sort", "history", "history", "--replace")
+    assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS * 10))

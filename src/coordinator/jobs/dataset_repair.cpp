@@ -33,8 +33,9 @@ double DatasetRepair::get_progress() const {
 }
 
 void DatasetRepair::start_next_step() {
-  if (start_confirmation() || start_scrub() || start_shared_readers() || start_copies() || start_encoding() ||
-      start_parity_scrub() || start_record_scrub())
+  if (start_confirmation() || start_scrub() || start_shared_readers() || start_copies() ||
+      start_record_scrub(/*includes_unmarked=*/false) || start_encoding() || start_parity_scrub() ||
+      start_record_scrub(should_scrub_))
     return;
   if (pb::Manifest manifest = *manifest_; remove_superseded_replicas(manifest) > 0)
     commit_manifest(std::move(manifest));
@@ -193,6 +194,7 @@ void DatasetRepair::finish_copies() {
   finish_step([this, outcomes = std::exchange(copy_outcomes_, std::nullopt).value()] {
     pb::Manifest manifest = *manifest_;
     const CopyResult copies = apply_copies(manifest, outcomes);
+    record_scrub_.mark_rebuilt_partitions(manifest, copies.new_replicas);
     manifest.mutable_parity_groups()->Add(new_groups_.begin(), new_groups_.end());
     if (!std::exchange(new_groups_, {}).empty() || !copies.new_replicas.empty()) {
       commit_manifest(std::move(manifest), copies.new_replicas);
@@ -268,9 +270,8 @@ void DatasetRepair::apply_parity_scrub(const TaskOutcomes& outcomes) {
   commit_manifest(std::move(manifest));
 }
 
-bool DatasetRepair::start_record_scrub() {
-  if (!should_scrub_) return false;
-  TaskSpecs specs = record_scrub_.plan_scans(manifest_, context_.get_workers());
+bool DatasetRepair::start_record_scrub(bool includes_unmarked) {
+  TaskSpecs specs = record_scrub_.plan_scans(manifest_, context_.get_workers(), includes_unmarked);
   if (specs.empty()) return false;
   if (record_scrub_count_ == kMaxAttemptCount) {
     check_failure_ = fmt::format("worker {} has not read its partitions in attempt_count={}", specs.begin()->first,

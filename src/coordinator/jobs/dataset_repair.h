@@ -43,7 +43,7 @@ class DatasetRepair {
   bool start_copies();
   bool start_encoding();
   bool start_parity_scrub();
-  bool start_record_scrub();
+  bool start_record_scrub(bool includes_unmarked);
   bool start_key_indexes();
 
   // Runs `specs`, and continues with finish_step().

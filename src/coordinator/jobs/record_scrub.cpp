@@ -9,11 +9,15 @@
 
 namespace pipesort::coordinator {
 
-TaskSpecs RecordScrub::plan_scans(const ManifestPointer& manifest, const WorkerMap& workers) const {
-  if (manifest->header().key().empty()) return {};
+TaskSpecs RecordScrub::plan_scans(const ManifestPointer& manifest, const WorkerMap& workers,
+                                  bool includes_unmarked) const {
+  if (manifest->header().key().empty() ||
+      (!includes_unmarked && std::ranges::none_of(manifest->partitions(), &pb::Partition::is_corrupt)))
+    return {};
   std::vector<pb::Section> sections = list_sections(*manifest, workers);
   std::erase_if(sections, [&](const pb::Section& section) {
     return checked_partition_indexes_.contains(section.partition_index()) ||
+           !(includes_unmarked || section.content().is_corrupt()) ||
            std::ranges::any_of(section.content().files(),
                                [&](const pb::DataFile& file) { return list_usable_replicas(workers, file).empty(); });
   });
@@ -51,6 +55,27 @@ bool RecordScrub::apply_scans(pb::Manifest& manifest, const TaskOutcomes& outcom
     partition.set_is_corrupt(is_corrupt);
   }
   return has_changed;
+}
+
+void RecordScrub::mark_rebuilt_partitions(pb::Manifest& manifest,
+                                          const std::vector<std::pair<std::string, std::uint64_t>>& new_replicas) {
+  std::set<std::uint64_t> unverified_ids;
+  for (const pb::ParityGroup& group : manifest.parity_groups()) {
+    if (!group.is_unverified()) continue;
+    for (const pb::ParityColumn& column : group.columns())
+      unverified_ids.insert(column.file_ids().begin(), column.file_ids().end());
+  }
+  std::set<std::uint64_t> rebuilt_ids;
+  for (const auto& [worker, file_id] : new_replicas) {
+    if (unverified_ids.contains(file_id)) rebuilt_ids.insert(file_id);
+  }
+  for (int index = 0; index < manifest.partitions_size(); ++index) {
+    if (std::ranges::none_of(manifest.partitions(index).files(),
+                             [&](const pb::DataFile& file) { return rebuilt_ids.contains(file.id()); }))
+      continue;
+    manifest.mutable_partitions(index)->set_is_corrupt(true);
+    checked_partition_indexes_.erase(index);
+  }
 }
 
 std::string describe_corrupt_partitions(const pb::Manifest& manifest) {

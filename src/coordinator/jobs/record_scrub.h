@@ -10,11 +10,17 @@ namespace pipesort::coordinator {
 // finds records whose block checksums were computed after the damage.
 class RecordScrub {
  public:
-  // Returns the scans of the unchecked partitions whose files all have a usable replica.
-  TaskSpecs plan_scans(const ManifestPointer& manifest, const WorkerMap& workers) const;
+  // Returns the scans of the unchecked partitions whose files all have a usable replica. Without `includes_unmarked`,
+  // only those with is_corrupt.
+  TaskSpecs plan_scans(const ManifestPointer& manifest, const WorkerMap& workers, bool includes_unmarked) const;
 
   // Sets is_corrupt of each partition that `outcomes` cover completely. Returns whether any has changed.
   bool apply_scans(pb::Manifest& manifest, const TaskOutcomes& outcomes);
+
+  // Sets is_corrupt of the partitions with a file of `new_replicas` (worker, file ID) that may stem from unverified
+  // parity. They are unreadable until a scan has found their tally.
+  void mark_rebuilt_partitions(pb::Manifest& manifest,
+                               const std::vector<std::pair<std::string, std::uint64_t>>& new_replicas);
 
  private:
   std::set<std::uint32_t> checked_partition_indexes_;

@@ -296,8 +296,8 @@ std::string PreCommit::check_protection() {
              tolerance_ < previous) {
     failure = fmt::format("the output has tolerated_loss_count={}, and would replace dataset {} with {}", tolerance_,
                           replaced->header().name(), previous);
-  } else if (lacks_rack_protection_ && replaced && replaced->header().tally().record_count() > 0 &&
-             survives_rack_loss(replaced, workers)) {
+  } else if (lacks_rack_protection_ && (!has_parity() || can_parity_survive_rack_loss(workers)) && replaced &&
+             replaced->header().tally().record_count() > 0 && survives_rack_loss(replaced, workers)) {
     failure = fmt::format("the output does not survive the loss of a rack, and would replace dataset {}, which does",
                           replaced->header().name());
   } else if (can_improve_parity() && !std::exchange(has_repeated_encoding_, true)) {

@@ -147,7 +147,7 @@ pb::Manifest unpack_manifest(const catalog::CatalogEntries::value_type& entry) {
   for (pb::ParityGroup& group : *manifest.mutable_parity_groups()) {
     for (pb::ParityColumn& column : *group.mutable_columns()) unpacker.restore_lists(column);
   }
-  if (!packed.has_checked_unit_indexes()) storage::erase_misplaced_units(manifest);
+  if (!packed.has_checked_unit_indexes()) storage::mark_unverified_groups(manifest);
   return manifest;
 }
 

@@ -69,7 +69,7 @@ int count_tolerated_losses(const pb::ParityGroup& group, std::span<const std::st
   std::ranges::sort(counts, std::greater());
   int tolerance = -1;
   while (erasure_count <= group.files_size()) erasure_count += counts[++tolerance];
-  return tolerance;
+  return group.is_unverified() ? std::min(tolerance, 0) : tolerance;
 }
 
 // Lowers the `tolerances` of the rows of `group` that have bad blocks.

@@ -24,8 +24,12 @@ PieceRebuild::PieceRebuild(ParitySources& sources, const FileRange& piece, Buffe
     : sources_(sources), piece_(piece), output_(std::move(output)) {
   const std::uint64_t unit_size = sources.get_index().get_unit_size();
   positions_ = sources.get_index().find_unit(piece.file->id(), piece.offset / unit_size);
+  const bool has_unverified_group = std::erase_if(positions_, [&](const UnitPosition& candidate) {
+                                      return !sources.can_use_group(*candidate.group);
+                                    }) > 0;
   if (positions_.empty()) {
-    last_failure_ = "it is in no parity group";
+    last_failure_ = has_unverified_group ? "its parity is of an earlier release, and unverified; run 'pipesort repair'"
+                                         : "it is in no parity group";
     return;
   }
   const UnitPosition& position = positions_.front();

@@ -32,6 +32,9 @@ class ParitySources {
 
   const ParityIndex& get_index() const { return index_; }
 
+  // A client hands out records before it has the tally of their partition, if it ever has.
+  bool can_use_group(const pb::ParityGroup& group) const { return !group.is_unverified() || context_.store != nullptr; }
+
   // Returns what a column has of the `size` bytes at `offset` in a row; `offset` is a multiple of kCellSize. For a
   // parity file, whose column index follows those of the data, that is whole parity cells. An empty result counts as
   // zeros.

@@ -267,7 +267,10 @@ void SortJob::start_commit() {
     manifest.mutable_header()->set_parity_unit_record_count(progress_.parity_unit_record_count());
     *manifest.mutable_parity_groups() = progress_.parity_groups();
     // An earlier release may have run some of the rounds.
-    if (was_resumed_) storage::erase_misplaced_units(manifest);
+    if (was_resumed_) storage::mark_unverified_groups(manifest);
+    auto& groups = *manifest.mutable_parity_groups();
+    groups.erase(std::remove_if(groups.begin(), groups.end(), std::mem_fn(&pb::ParityGroup::is_unverified)),
+                 groups.end());
   }
   context_.reserve_space({});
   pre_commit_ = std::make_unique<PreCommit>(context_);
