@@ -110,7 +110,7 @@ def test_sort_waits_for_the_reservation_of_an_upload(start_small_cluster, tmp_pa
     cluster.throttle_workers("20kB/s")
     upload = cluster.spawn("put", "feed", tmp_path / "feed", "--job-id", "upload")
     wait_until(
-        lambda: any(job["job_id"] == "upload" and job["state"] == "running" for job in cluster.run_json("jobs")["jobs"]),
+        lambda: "upload" in [job["job_id"] for job in cluster.run_json("jobs")["jobs"] if job["state"] == "running"],
         "the upload runs",
     )
     cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--detach")
@@ -120,3 +120,20 @@ def test_sort_waits_for_the_reservation_of_an_upload(start_small_cluster, tmp_pa
     cluster.run("cancel", "upload")
     finish_sort(cluster, "output")
     upload.wait(expected_exit_code=None)
+
+
+@pytest.mark.xfail(strict=True, reason="a recovery round reserves space only for its own work")
+def test_upload_cannot_take_the_space_for_a_second_loss(start_small_cluster, tmp_path):
+    cluster = start_small_cluster(5)
+    cluster.run("generate", "history", "--records", 1_000_000, "--parity")
+    (tmp_path / "feed").write_bytes(make_records(400_000))
+    set_free_space(cluster, 1.02 * get_reserved_bytes(cluster, "history", "output"))
+    cluster.throttle_workers("1MB/s")
+    cluster.run("sort", "history", "output", "--job-id", JOB_ID, "--detach")
+    wait_for_passes(cluster, JOB_ID, 0)
+    cluster.kill_workers_and_wait(1)
+    cluster.wait_for_status(JOB_ID, lambda status: "recovery_round" in status["counters"], "round 2 has started")
+    upload = cluster.spawn("put", "feed", tmp_path / "feed", "--job-id", "upload")
+    wait_until(lambda: any(job["job_id"] == "upload" for job in cluster.run_json("jobs")["jobs"]), "it is submitted")
+    cluster.throttle_workers("1GB/s")
+    upload.wait(expected_exit_code=EXIT_REFUSED)
