@@ -12,6 +12,10 @@ avoid accumulators, but not senders.
 evicted, and another round sorts those ranges. That needs protected input. An encoding avoids evicted workers, and
 blames a failed second parity file on the partner if that has stored no other.
 
+A second tester found that `put --parity` and `generate --parity` still failed. They evict too: the put encodes the second
+replicas of those files, and `generate` writes them again.
+
 **Cost.** Four encoding attempts, each of which waits for a timeout, precede the eviction.
 
-**Tests.** test_isolated_member.py, both cases of which fail on 0.4.1.
+**Tests.** test_isolated_member.py, both cases of which fail on 0.4.1, and
+`test_parity_is_encoded_without_a_worker_that_is_cut_off_from_its_peers`.

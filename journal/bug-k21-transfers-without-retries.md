@@ -22,8 +22,8 @@ whose destructor assumed that the event loop runs posted functions in order. It 
 **Cost.** `put --parity` sends and writes its records twice, as the default `put` does. A paused worker delays a `put` by 20 s
 instead of 10.
 
-**Open.** So that no `put` fails for lack of space that fitted before, the second replica is used only for up to a sixth of
-the free space. The export was not changed: it fails cleanly, and its input is unprotected.
+**Open.** The second replica is used only for up to [a sixth of the free space](bug-second-replicas-take-parity-space.md).
+The export was not changed: it fails cleanly, and its input is unprotected.
 
 **Tests.** `test_transfers_of_one_copy_outlast_a_broken_connection`, `test_put_with_parity_survives_the_loss_of_a_target`, the
 tests of paused clients in `test_transfers.py`, and `RepeatedWriteTest`.

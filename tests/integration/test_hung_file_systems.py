@@ -250,3 +250,31 @@ def test_hung_import_root_fails_only_the_repair_of_its_dataset(start_cluster, tm
         cluster.kill_workers_and_wait(1)
         assert "dataset imported" in cluster.run("repair", expected_exit_code=EXIT_FAILED, timeout_seconds=60).stderr
         assert cluster.list_datasets()["older"]["health"] == "healthy"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker attaches its disks without a deadline")
+def test_worker_starts_while_one_of_its_disks_hangs(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=2, failure_timeout="3s")
+    cluster.configure("worker", 0, io_timeout=SHORT_IO_TIMEOUT, import_roots=[], export_roots=[])
+    cluster.kill_workers_and_wait(0)
+    with mount_bindfs(tmp_path, cluster.list_disks(0)[0]) as daemon:
+        pause_daemon(daemon)
+        cluster.start_process("worker", 0)
+        wait_until(lambda: cluster.list_nodes()["worker-0"]["state"] != "down", "worker 0 is up", timeout_seconds=20)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="queued writes take all of the memory for transfers")
+def test_writes_to_a_frozen_disk_delay_no_reader_of_another_disk(start_cluster, tmp_path):
+    """The reads race with the writes for the memory, so the expected failure is not strict."""
+    cluster = start_cluster(nodes=1, disks=2, memory="64MiB")
+    (tmp_path / "records").write_bytes(RECORDS * 8)
+    with use_frozen_disk(cluster, LONG_IO_TIMEOUT) as image:
+        cluster.run("import", "local", "--glob", cluster.write_import_file(0, 1, "part", RECORDS))
+        clients = [cluster.spawn("put", f"blocked-{index}", tmp_path / "records") for index in range(3)]
+        try:
+            for _ in range(20):
+                assert_same_records(cluster.run("get", "local", "-", timeout_seconds=15).stdout, RECORDS)
+        finally:
+            image.thaw()
+            for client in clients:
+                client.wait()

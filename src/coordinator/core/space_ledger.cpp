@@ -114,6 +114,15 @@ void SpaceLedger::reserve_space(const std::string& job_id, const SpaceRequiremen
   reservations_[job_id] = requirement;
 }
 
+std::uint64_t SpaceLedger::sum_other_reservations(const std::string& job_id) const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [other_job_id, reservation] : reservations_) {
+    if (other_job_id == job_id) continue;
+    for (const DiskDemand& demand : list_disk_demands(workers_, reservation)) byte_count += demand.bytes;
+  }
+  return byte_count;
+}
+
 DiskIdSet SpaceLedger::find_full_disks(const std::string& job_id, const SpacePlanner& plan_space) const {
   DiskIdSet full_disks;
   while (const std::optional<SpaceRequirement> requirement = plan_space(full_disks)) {

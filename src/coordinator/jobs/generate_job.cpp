@@ -202,10 +202,17 @@ class GenerateJob final : public Job {
     *manifest_.mutable_header()->mutable_tally() = dataset_tally.to_message();
     manifest_.mutable_header()->set_has_checksum(true);
     header_ = manifest_.header();
+    if (request_.parity()) pre_commit_.enable_eviction(isolated_workers_, isolated_workers_);
     pre_commit_.start(std::move(manifest_), [this](PreCommitResult result) {
       if (result.lost_file_ids.empty()) return context_.publish(std::move(result.manifest));
       manifest_ = std::move(result.manifest);
       manifest_.clear_parity_groups();
+      isolated_workers_.merge(result.isolated_workers);
+      failed_workers_.insert(isolated_workers_.begin(), isolated_workers_.end());
+      const std::set<std::uint64_t> lost_file_ids(result.lost_file_ids.begin(), result.lost_file_ids.end());
+      for (pb::DataFile* file : list_files(manifest_)) {
+        if (lost_file_ids.contains(file->id())) file->clear_replicas();
+      }
       continue_generation(result.loss_description);
     });
   }
@@ -221,6 +228,8 @@ class GenerateJob final : public Job {
   std::unordered_map<std::uint64_t, record::Tally> tallies_;
   // Workers on which a write or a task has failed. They get further files only if no other worker can.
   std::set<std::string> failed_workers_;
+  // Holders that could not send their files to the accumulators.
+  std::set<std::string> isolated_workers_;
   std::uint64_t total_bytes_ = 0;
   double encoding_pass_count_ = 0;
 };

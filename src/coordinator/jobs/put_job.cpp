@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <numeric>
+#include <optional>
 #include <unordered_set>
 
 #include "coordinator/jobs/create_job.h"
@@ -8,6 +10,7 @@
 #include "coordinator/tasks/needed_workers.h"
 #include "coordinator/tasks/retry_budget.h"
 #include "coordinator/tasks/worker_selection.h"
+#include "plan/parity_settings.h"
 #include "record/sort_key.h"
 #include "storage/copied_files.h"
 #include "storage/input_selection.h"
@@ -24,6 +27,8 @@ constexpr int kMaxAllocatedFileCount = 4096;
 // parity.
 constexpr std::uint32_t kParityUploadReplicaCount = 2;
 constexpr std::uint64_t kFreeBytesPerDuplicatedByte = 6;
+// Short units and uneven groups take more parity than the estimate.
+constexpr double kParitySpaceMargin = 1.5;
 
 // The parity of a larger commit is planned only after the workers have confirmed its files.
 constexpr std::uint64_t kMaxUnconfirmedBytes = 64 * kGiB;
@@ -79,12 +84,14 @@ class UnwrittenSpace {
 class PutJob final : public Job {
  public:
   PutJob(pb::PutRequest request, JobContext& context, bool is_resumed)
-      : request_(std::move(request)), context_(context), is_resumed_(is_resumed), pre_commit_(context) {
+      : request_(std::move(request)), context_(context), is_resumed_(is_resumed) {
     if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
     record::validate_record_size(request_.record_size());
     validate_dataset_size(fmt::format("put with expected_bytes={}", request_.expected_bytes()),
                           request_.expected_bytes() / request_.record_size(), request_.record_size());
   }
+
+  ~PutJob() override { *total_duplicated_bytes_ -= duplicated_bytes_; }
 
   void start() override {
     header_.set_record_size(request_.record_size());
@@ -97,13 +104,9 @@ class PutJob final : public Job {
       header_.set_dataset_id(context_.get_output_dataset_id());
       unneeded_workers_ = list_unneeded_workers(context_.get_workers(), header_, request_.expected_bytes());
     }
-    const auto find_disks_without_room = [this] {
-      return find_full_disks(context_, get_upload_replica_count(), std::bind_front(&PutJob::plan_expected_space, this),
-                             unneeded_workers_);
-    };
-    if (request_.parity())
-      max_duplicated_bytes_ = estimate_free_bytes(find_disks_without_room()) / kFreeBytesPerDuplicatedByte;
-    full_disks_ = find_disks_without_room();
+    if (request_.parity()) update_duplication(request_.expected_bytes());
+    full_disks_ = find_full_disks(context_, get_upload_replica_count(),
+                                  std::bind_front(&PutJob::plan_expected_space, this), unneeded_workers_);
     context_.reserve_space(
         plan_expected_space(make_nonempty_placement(context_.get_workers(), unneeded_workers_, full_disks_)));
     context_.set_phase("upload");
@@ -111,6 +114,8 @@ class PutJob final : public Job {
   }
 
   void handle_tick() override {
+    if (request_.parity() && has_space_contention()) last_contention_seconds_ = context_.get_seconds();
+    if (space_deadline_seconds_) return start_encoding_if_ready();
     const double silent_seconds = context_.get_seconds() - last_request_seconds_;
     const double timeout_seconds = context_.get_options().lease_ttl_seconds;
     if (is_committing_ || silent_seconds <= timeout_seconds) return;
@@ -122,6 +127,10 @@ class PutJob final : public Job {
     context_.record_progress();
     validate_allocation(request);
     if (request_.expected_bytes() == 0 && !request.record_counts().empty()) {
+      const auto& counts = request.record_counts();
+      const std::uint64_t byte_count =
+          std::accumulate(counts.begin(), counts.end(), std::uint64_t{0}) * request_.record_size();
+      if (is_duplicating_) update_duplication(allocated_bytes_ + byte_count);
       full_disks_ = find_full_disks(context_, get_upload_replica_count(), [&](const ReplicaPlacement& placement) {
         return plan_stream_space(placement, request);
       });
@@ -162,7 +171,10 @@ class PutJob final : public Job {
       *partition.add_files() = file;
       partition.mutable_tally()->set_record_count(file.record_count());
     }
-    request_.parity() ? start_encoding() : start_pre_commit(std::move(uploaded_));
+    if (!request_.parity()) return start_pre_commit(std::move(uploaded_));
+    context_.reserve_space({});
+    space_deadline_seconds_ = context_.get_seconds() + context_.get_options().lease_ttl_seconds;
+    start_encoding_if_ready();
   }
 
   void fill_status(pb::JobStatus& status) const override {
@@ -173,20 +185,63 @@ class PutJob final : public Job {
 
  private:
   std::uint32_t get_upload_replica_count() const {
-    const bool has_room = std::max(request_.expected_bytes(), allocated_bytes_) < max_duplicated_bytes_;
-    return has_room ? kParityUploadReplicaCount : header_.replica_count();
+    return is_duplicating_ ? kParityUploadReplicaCount : header_.replica_count();
   }
 
-  // Files are spread evenly, so the fullest of the disks that get some is the limit.
-  std::uint64_t estimate_free_bytes(const DiskIdSet& full_disks) const {
-    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers(), unneeded_workers_, full_disks);
-    std::vector<std::uint64_t> sizes;
-    for (const PlacementNode& node : placement.get_nodes()) {
-      for (const std::uint32_t index : node.disk_indexes) {
-        sizes.push_back(context_.get_workers().at(node.name).disks[index].available_bytes());
+  bool has_space_contention() const {
+    return *total_duplicated_bytes_ > duplicated_bytes_ ||
+           context_.get_space_ledger().sum_other_reservations(context_.get_job_id()) > 0;
+  }
+
+  // Spreads `byte_count` evenly over the workers, and leaves out the disks that have no room for their share.
+  SpaceRequirement plan_even_space(std::uint64_t byte_count) const {
+    const auto plan_space = [byte_count](const ReplicaPlacement& placement) {
+      SpaceRequirement space;
+      const std::size_t node_count = placement.get_nodes().size();
+      for (std::uint32_t node_index = 0; node_index < node_count; ++node_index) {
+        const std::vector<std::uint32_t>& disk_indexes = placement.get_nodes()[node_index].disk_indexes;
+        for (const std::uint32_t disk_index : disk_indexes) {
+          add_required_space(space, make_replica(placement, {node_index, disk_index}),
+                             byte_count / node_count / disk_indexes.size());
+        }
       }
-    }
-    return std::ranges::min(sizes) * sizes.size();
+      return space;
+    };
+    const DiskIdSet full_disks = find_full_disks(context_, header_.parity_count() + 1, plan_space, unneeded_workers_);
+    return plan_space(make_placement(context_.get_workers(), unneeded_workers_, full_disks));
+  }
+
+  bool has_room(std::uint64_t byte_count) const {
+    return context_.get_space_ledger().get_space_factor(context_.get_job_id(), plan_even_space(byte_count)) >= 1;
+  }
+
+  // `byte_count` is the size of all files so far and of the next ones. All puts share one limit.
+  void update_duplication(std::uint64_t byte_count) {
+    const std::uint64_t total_bytes = *total_duplicated_bytes_ - duplicated_bytes_ + byte_count;
+    is_duplicating_ = has_room(total_bytes * kFreeBytesPerDuplicatedByte);
+    if (!is_duplicating_) return;
+    duplicated_bytes_ = byte_count;
+    *total_duplicated_bytes_ = total_bytes;
+  }
+
+  // Other jobs release their reservations and second replicas when they end. The workers report that space later.
+  bool should_wait_for_space() const {
+    const double seconds = context_.get_seconds();
+    const bool may_get_space = has_space_contention() ||
+                               (last_contention_seconds_ &&
+                                seconds < *last_contention_seconds_ + context_.get_options().failure_timeout_seconds);
+    if (!may_get_space || seconds >= space_deadline_seconds_) return false;
+    const double parity_fraction = plan::estimate_parity_fraction(std::max<std::size_t>(
+        make_placement(context_.get_workers(), unneeded_workers_).get_domain_count(), header_.parity_count() + 1));
+    const auto record_bytes = static_cast<double>(header_.tally().record_count() * request_.record_size());
+    return !has_room(static_cast<std::uint64_t>(kParitySpaceMargin * parity_fraction * record_bytes));
+  }
+
+  void start_encoding_if_ready() {
+    context_.record_progress();
+    if (should_wait_for_space()) return;
+    space_deadline_seconds_.reset();
+    start_encoding();
   }
 
   // Uses one replica of each file. The publication deletes the other.
@@ -198,6 +253,13 @@ class PutJob final : public Job {
     }
     const bool is_large = header_.tally().record_count() > kMaxUnconfirmedBytes / request_.record_size();
     is_large ? confirm_file_sizes(std::move(manifest)) : start_pre_commit(std::move(manifest));
+  }
+
+  void demote_isolated_replicas() {
+    for (pb::Partition& partition : *uploaded_.mutable_partitions()) {
+      auto& replicas = *partition.mutable_files(0)->mutable_replicas();
+      if (isolated_workers_.contains(replicas[0].worker())) replicas.SwapElements(0, replicas.size() - 1);
+    }
   }
 
   // Returns false if one of the files has no other replica.
@@ -232,7 +294,15 @@ class PutJob final : public Job {
   }
 
   void start_pre_commit(pb::Manifest manifest) {
-    pre_commit_.start(std::move(manifest), [this](PreCommitResult result) {
+    PreCommit& pre_commit = pre_commit_.emplace(context_);
+    if (request_.parity()) pre_commit.enable_eviction(isolated_workers_, isolated_workers_);
+    pre_commit.start(std::move(manifest), [this](PreCommitResult result) {
+      if (!result.isolated_workers.empty()) {
+        retries_.record_failure(result.loss_description);
+        isolated_workers_.merge(result.isolated_workers);
+        demote_isolated_replicas();
+        return start_encoding();
+      }
       if (request_.parity() && !result.lost_file_ids.empty() && drop_first_replicas(result.lost_file_ids)) {
         return start_encoding();
       }
@@ -334,7 +404,7 @@ class PutJob final : public Job {
   const bool is_resumed_;
   TaskGroup confirmations_{context_};
   RetryBudget retries_{context_};
-  PreCommit pre_commit_;
+  std::optional<PreCommit> pre_commit_;
   pb::DatasetHeader header_;
   std::set<std::string> unneeded_workers_;
   DiskIdSet full_disks_;
@@ -343,8 +413,17 @@ class PutJob final : public Job {
   storage::CopiedFileList copied_files_;
   // The committed files, with all of their replicas.
   pb::Manifest uploaded_;
-  // Zero without parity.
-  std::uint64_t max_duplicated_bytes_ = 0;
+  // Whether the next files of a put with parity get a second replica.
+  bool is_duplicating_ = false;
+  std::uint64_t duplicated_bytes_ = 0;
+  const std::shared_ptr<std::uint64_t> total_duplicated_bytes_ =
+      context_.get_space_ledger().get_duplicated_bytes_counter();
+  // Present while the encoding waits for space.
+  std::optional<double> space_deadline_seconds_;
+  // When another job last had a reservation or second replicas.
+  std::optional<double> last_contention_seconds_;
+  // Holders that could not send their files to the accumulators.
+  std::set<std::string> isolated_workers_;
   std::uint64_t file_count_ = 0;
   std::uint64_t allocated_bytes_ = 0;
   double last_request_seconds_ = 0;

@@ -1,0 +1,87 @@
+"""put and generate with parity, on disks with little space and with a worker that is cut off from its peers."""
+
+from contextlib import closing, contextmanager
+
+import pytest
+
+from harness.network import Network
+from harness.puts import start_stream_put
+from harness.records import assert_same_records, make_records
+from harness.small_disks import resize_disk, use_small_disks
+from harness.waiting import wait_until
+
+RECORDS = make_records(100_000)
+
+
+@contextmanager
+def use_resized_disks(cluster, disks, size_bytes):
+    with use_small_disks(cluster):
+        cluster.stop()
+        for disk in disks:
+            resize_disk(disk, size_bytes)
+        yield cluster.start()
+
+
+def test_concurrent_puts_whose_records_and_parity_fit_succeed(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=5, disks=1)
+    (tmp_path / "records").write_bytes(RECORDS * 10)
+    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 200_000_000):
+        clients = [cluster.spawn("put", f"input-{index}", tmp_path / "records", "--parity") for index in range(4)]
+        for index, client in enumerate(clients):
+            client.wait()
+            assert cluster.list_datasets()[f"input-{index}"]["tolerated_loss_count"] == 2
+
+
+def test_concurrent_streams_whose_records_and_parity_fit_succeed(start_cluster):
+    cluster = start_cluster(nodes=5, disks=1)
+    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 200_000_000):
+        clients = [start_stream_put(cluster, f"input-{index}", f"put-{index}", "--parity") for index in range(4)]
+        for client in clients * 12:
+            client.process.stdin.write(RECORDS)
+        for index, client in enumerate(clients):
+            client.wait()
+            assert cluster.list_datasets()[f"input-{index}"]["tolerated_loss_count"] == 2
+
+
+def test_put_survives_the_loss_of_a_target_although_one_disk_is_nearly_full(start_cluster):
+    cluster = start_cluster(nodes=5, disks=2, failure_timeout="3s")
+    with use_resized_disks(cluster, cluster.list_disks(4)[1:], 30_000_000):
+        client = start_stream_put(cluster, "input", "put", "--parity")
+        client.process.stdin.write(RECORDS * 15)
+        wait_until(lambda: list(cluster.directory.glob("worker-0/disk-*/data/*/*.dat")), "worker 0 has a file")
+        cluster.kill("worker", 0)
+        client.wait(stdin_bytes=RECORDS)
+        assert_same_records(cluster.get_bytes("input"), RECORDS * 16)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="second replicas are deleted only at the publication")
+def test_second_replicas_of_an_open_stream_leave_room_for_a_later_put(start_cluster):
+    """The writes of both puts race for the space, so the expected failure is not strict."""
+    cluster = start_cluster(nodes=5, disks=1)
+    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+        stream = start_stream_put(cluster, "stream", "stream", "--parity")
+        stream.process.stdin.write(RECORDS * 7)
+        try:
+            cluster.run("put", "later", "-", "--replicas", 1, stdin_bytes=RECORDS * 38)
+        finally:
+            cluster.run("cancel", "stream", expected_exit_code=None)
+            stream.wait(expected_exit_code=None)
+
+
+@pytest.mark.parametrize("command", ["put", "generate"])
+def test_parity_is_encoded_without_a_worker_that_is_cut_off_from_its_peers(start_cluster, command):
+    cluster = start_cluster(nodes=6, disks=1, memory="64MiB", failure_timeout="3s")
+    cluster.run("generate", "expected", "--records", 300_000)
+    expected_records = cluster.get_bytes("expected")
+    with closing(Network(cluster)) as network:
+        for index in range(6):
+            cluster.kill("worker", index)
+        cluster.start()
+        with network.block(*[link for index in range(1, 6) for link in ((index, 0), (0, index))]):
+            if command == "put":
+                cluster.put_bytes("input", expected_records, "--parity")
+            else:
+                cluster.run("generate", "input", "--records", 300_000, "--parity")
+            assert cluster.list_datasets()["input"]["tolerated_loss_count"] == 2
+        cluster.kill_workers_and_wait(0, 1)
+        assert_same_records(cluster.get_bytes("input"), expected_records)
