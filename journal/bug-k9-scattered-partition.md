@@ -11,6 +11,10 @@ of `--group-prefix` or `--partition-like`.
 and it has used fewer than half of its rounds. Otherwise it publishes the output with `partitions_moved`. A repair after
 the commit can still spread a partition.
 
+The first version also redid a partition whose worker was alive, and had only dropped a replica on a stalled disk.
+`test_merged_output_is_kept[groups]` failed once for that, since finished output must be kept. That case is published
+with `partitions_moved`.
+
 **Cost.** One more round after such a loss.
 
 **Tests.** `PartitionPlacementTest.PartitionThatIsRebuiltOnSeveralWorkersIsSortedAgain`, in the simulation. It was not

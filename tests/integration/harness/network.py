@@ -24,7 +24,9 @@ class Network:
         self.node_count = len(cluster.list_processes("worker"))
         self.lock = threading.Lock()
         command = [sys.executable, "-I", proxy.__file__, cluster.directory]
-        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        # The kernel divides the CPUs among sessions, and each process of the cluster has its own.
+        options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "start_new_session": True}
+        self.process = subprocess.Popen(command, text=True, **options)
         for index, worker in enumerate(cluster.list_processes("worker")):
             coordinators = tomllib.loads(Path(worker["config"]).read_text())["coordinators"]
             cluster.configure(

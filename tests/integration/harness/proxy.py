@@ -56,6 +56,8 @@ class Proxies:
         self.links_to_corrupt = set()
         self.corrupting_links = set()
         self.connection_count = 0
+        # The connections up to this number existed when `worker_index_by_target` was built.
+        self.scanned_connection_count = 0
         # By link: the connections up to this number deliver nothing.
         self.stalled_connection_numbers = Counter()
         # The event loop keeps only weak references to tasks.
@@ -94,11 +96,14 @@ class Proxies:
     async def accept_connections(self, listener, serve_connection):
         while True:
             connection, _ = await asyncio.get_running_loop().sock_accept(listener)
-            self.start_task(serve_connection(connection))
+            self.connection_count += 1
+            self.start_task(serve_connection(connection, self.connection_count))
 
-    def find_initiator(self, connection):
+    def find_initiator(self, connection, number):
+        """One scan serves a whole backlog. A scan for each connection would let the backlog grow further."""
         target = f"socket:[{find_socket_inode(connection.getpeername(), connection.getsockname())}]"
-        if target not in self.worker_index_by_target:
+        if target not in self.worker_index_by_target and number > self.scanned_connection_count:
+            self.scanned_connection_count = self.connection_count
             self.worker_index_by_target = {
                 worker_target: process["index"]
                 for process in json.loads(self.process_table_path.read_text())["processes"]
@@ -107,10 +112,9 @@ class Proxies:
             }
         return self.worker_index_by_target.get(target, CLIENTS)
 
-    async def serve_connection(self, address, endpoint, downstream):
-        self.connection_count = number = self.connection_count + 1
+    async def serve_connection(self, address, endpoint, downstream, number):
         with downstream, socket.socket() as upstream, suppress(OSError):
-            initiator = self.find_initiator(downstream)
+            initiator = self.find_initiator(downstream, number)
             upstream.setblocking(False)
             await asyncio.get_running_loop().sock_connect(upstream, address)
             for connection in (downstream, upstream):

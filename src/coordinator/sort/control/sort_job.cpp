@@ -279,9 +279,17 @@ void SortJob::start_commit() {
   pre_commit_->start(std::move(manifest), [this](PreCommitResult result) { handle_pre_commit(std::move(result)); });
 }
 
-// The output is complete, so its placement is not worth a wait for input, or the last rounds.
+// The output is complete, so its placement is not worth a wait for input, or the last rounds. A stalled disk of a
+// live worker must not cost finished output either.
 bool SortJob::can_redo_scattered_partitions() const {
-  return parameters_.partition_control.is_active() && !has_redone_scattered_partitions_ &&
+  const auto has_lost_worker = [this](const pb::FinishedRange& range) {
+    const auto worker = context_.get_workers().find(range.worker());
+    const auto faults = progress_.worker_faults().find(range.worker());
+    return worker == context_.get_workers().end() || !worker->second.is_live ||
+           (faults != progress_.worker_faults().end() && faults->second.lost_count() > 0);
+  };
+  return std::ranges::any_of(progress_.finished_ranges(), has_lost_worker) &&
+         parameters_.partition_control.is_active() && !has_redone_scattered_partitions_ &&
          progress_.round_count() < context_.get_options().max_round_count / 2 &&
          !find_unmet_precondition(parameters_, context_.get_workers());
 }
