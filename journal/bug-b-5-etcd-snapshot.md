@@ -22,6 +22,8 @@ now counts. And a new leader abandoned the output of `import` and `generate` bef
 deleted files on a worker that had missed the publication, and let a backup be overwritten, since any tombstone counted
 as a removal. The leader now waits for the workers first.
 
+A second tester then let a snapshot catch up by cancelling jobs before any worker had registered. Such ends do not count.
+
 **Cost.** One more key in the commit of a success, and one small synced write on each disk after it, in the background.
 The network protocol version is 5. If all workers lose power before that write, and etcd is then restored, that last
 success goes unnoticed.

@@ -16,6 +16,8 @@ Comparing every bound exactly was rejected, because `--equals 0.1` would find no
 The first version counted trailing zeros as digits, so `1234.5600` missed the value that `1234.56` found. A tester of the
 fix showed that, and that the shortest text of some powers of two was missed too.
 
+Ignoring all trailing zeros rounded `33554450` again, as a second tester found. A plain integer is therefore exact.
+
 **Cost.** Two small reads for a long range whose bounds the index determines.
 
 **Tests.** `test_floating_point_bound_is_not_rounded` and `test_long_range_is_checked_against_the_records[16000]`, which

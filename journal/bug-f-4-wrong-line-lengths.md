@@ -17,6 +17,9 @@ them.
 The first version required all lines of the head to have one size. A tester of the fix got garbage from a header line or
 one short line beside the low-values, so most lines suffice now.
 
+That version also forbade inner line feeds beside low-values, and so refused a binary field that is zero at first. A
+second tester found that, and it was undone. Such a line feed cannot be told from a short line, which stays open.
+
 **Cost.** One `memchr` for each record of a text file. Records that consist of several lines need `--record-format
 binary`.
 

@@ -11,7 +11,7 @@ silent peer waited behind the lost segment.
 **Fix.** The exchange and `PeerClient` also probe over new connections. Each answer there extends the timeout, up to
 about tenfold. A cut link fails those probes too, so it is found as early as before.
 
-That ended the evictions: nine nights succeeded in 164 to 237 s, one of them with 3% of random loss. But two of them
+That ended the evictions: eight nights succeeded in 162 to 237 s, one of them with 3% of random loss. But two of them
 removed a healthy worker as slow. A log of each worker's connections showed why. That worker received 1.5 MB/s, while
 4.5 of its 7.8 pending sends were in backoff, which looked like a long queue at 0.1 MB/s. The link that was really slow
 had 7 to 8 sends outside backoff. A connection that has been in backoff for a second no longer counts as a transfer.

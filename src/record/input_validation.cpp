@@ -75,6 +75,11 @@ std::string_view find_missing_terminator(std::string_view name, const InputLayou
   throw InvalidRecordError("{}: {}", name, describe_partial_record(size, layout.record_size, head, tail));
 }
 
+// A field that is zero in `head` may be binary, and contain a line feed later.
+bool has_only_text_fields(std::string_view head, std::size_t record_size) {
+  return head.find('\0') == std::string_view::npos && is_text_with_lines(head, record_size);
+}
+
 // Returns whether `head` could be the start of a line that is longer than it.
 bool may_start_long_line(const InputLayout& layout, std::string_view head) {
   return layout.format == pb::auto_detect && head.size() >= kMinHeadSize && find_line_terminator(head).empty() &&
@@ -151,7 +156,7 @@ InputFile inspect_input_file(const std::filesystem::path& path, std::uint64_t si
   const std::string header_start =
       layout.header_bytes > 0 ? io::read_file_range(path, 0, std::min(layout.header_bytes, kMinHeadSize)) : "";
   file.line_terminator = inspect_head(describe_file(file), layout, header_start, head);
-  file.is_text = !file.line_terminator.empty() && is_text_with_lines(head, layout.record_size);
+  file.is_text = !file.line_terminator.empty() && has_only_text_fields(head, layout.record_size);
   const bool may_have_long_lines = may_start_long_line(layout, head);
   if (!has_partial_record && !may_have_long_lines) return file;
   const std::size_t tail_size = std::min(records_size, kPartialRecordContextSize);
@@ -175,7 +180,7 @@ void InputStreamChecker::check_bytes(Bytes bytes) {
     head_ = text.substr(0, get_head_size(layout_.record_size));
     line_terminator_ = inspect_head(name_, layout_, header_start_, head_);
     // A head that ends within a record is the whole stream, and finish() describes that record.
-    is_text_ = head_.size() % layout_.record_size == 0 && is_text_with_lines(head_, layout_.record_size);
+    is_text_ = head_.size() % layout_.record_size == 0 && has_only_text_fields(head_, layout_.record_size);
   }
   if (!line_terminator_.empty()) {
     if (const auto index = find_unterminated_record(text, size_, layout_.record_size, line_terminator_, is_text_)) {

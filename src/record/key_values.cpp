@@ -93,6 +93,8 @@ std::optional<long double> parse_float(std::string_view number, std::size_t leng
       number.substr(0, number.find_last_of(kNonzeroDigits, number.find_first_of("eE")) + 1);
   const auto digit_count = std::ranges::count_if(mantissa.substr(mantissa.find_first_of(kNonzeroDigits)), is_digit);
   const std::optional<long double> exact = convert_float<long double>(number);
+  // All digits of a plain integer count.
+  if (number.find_first_of(".eE") == std::string_view::npos && std::abs(*nearest) < 0x1p64L) return exact;
   const auto value = static_cast<double>(*nearest);
   // At a power of two, the shortest text that identifies a value need not be its rounded one.
   const std::string shortest =

@@ -134,6 +134,21 @@ def test_etcd_snapshot_does_not_run_a_job_that_was_cancelled_since(cluster, etcd
     assert cluster.get_bytes("input") == RECORDS
 
 
+def test_etcd_snapshot_does_not_catch_up_before_the_workers_register(cluster, etcd_copy, tmp_path):
+    copy_etcd_directory(cluster, etcd_copy)
+    cluster.put_bytes("newer", RECORDS)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "etcd-0" / "data")
+    shutil.copytree(etcd_copy, cluster.directory / "etcd-0" / "data")
+    for role in ("etcd", "coordinator"):
+        cluster.start_process(role, 0)
+    for job_id in ("first", "second", "third"):
+        cluster.run("verify", "input", "--job-id", job_id, "--detach")
+        cluster.run("cancel", job_id)
+    run_catalog_command(cluster, "backup", tmp_path / "backup", expected_exit_code=EXIT_REFUSED)
+
+
 def test_etcd_snapshot_of_the_same_term_does_not_revive_a_token(cluster, etcd_copy):
     client = NamedClient(cluster, "reader", "analyst")
     client.run("ls")

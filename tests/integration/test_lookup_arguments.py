@@ -71,3 +71,8 @@ def test_floating_point_value_is_found_by_the_text_that_it_came_from(cluster, la
     record = struct.pack(layout, float(text))
     create_sorted_dataset(cluster, [record], f"0:{len(record)}:float-be")
     assert cluster.get_bytes("sorted", "--equals", text) == record
+
+
+def test_trailing_zero_of_an_integer_bound_counts(cluster):
+    create_sorted_dataset(cluster, [struct.pack(">f", 33_554_448)], "0:4:float-be")
+    assert cluster.get_bytes("sorted", "--from", 33_554_450) == b""

@@ -83,7 +83,6 @@ BAD_FILES = {
     "low-values-at-line-ends": ((b"x" * 96 + bytes(4) + b"\n") * 100, ["--record-size 101"]),
     "low-values-after-header": (HALF_LINE + b"".join(ZERO_LINES) + HALF_LINE, ["record_index=0,"]),
     "low-values-and-short-line": (replace_lines(ZERO_LINES, {20: SHORT_LINE, 700: LONG_LINE}), ["record_index=20,"]),
-    "low-values-and-two-lines": (replace_lines(ZERO_LINES, {500: 2 * HALF_LINE}), ["record_index=500,"]),
     "utf-16-with-null": (replace_lines(LINES, {5: b"\0" + LINES[5][1:]}).decode().encode("utf-16-le"), ["UTF-16LE"]),
     "very-long-lines": (b"".join(make_lines(5, 20_000)), ["longer than record_size=100"]),
     "ebcdic-lines": (b"".join(make_lines(100, 101)).decode().replace("\n", "\x85").encode("cp037"), ["EBCDIC"]),
@@ -163,6 +162,20 @@ def test_every_reader_of_an_import_checks_its_lines(cluster, tmp_path):
 def test_text_with_the_binary_integer_10_is_accepted(cluster, layout, offset):
     data = b"".join(line[:offset] + struct.pack(layout, 10) + line[offset:96] for line in LINES) + b"x" * 100
     assert_sorted(cluster, "sort-file", data, data, 100)
+
+
+def test_field_that_is_zero_at_first_may_contain_a_line_feed_later(cluster):
+    data = replace_lines(ZERO_LINES, {500: LINES[500][:10] + struct.pack(">I", 10) + LINES[500][14:]})
+    assert_sorted(cluster, "sort-file", data, data, 100)
+
+
+@pytest.mark.xfail(strict=True, reason="beside low-values, a line feed could be a part of a binary field")
+@pytest.mark.parametrize("line, last_lines", [
+    (ZERO_LINES[0], 2 * HALF_LINE),
+    (b"x" * 95 + bytes(4) + b"\n", SHORT_LINE + LONG_LINE),
+], ids=["two-lines-in-a-record", "filler-at-line-ends"])
+def test_wrong_line_among_lines_with_low_values_is_refused(cluster, line, last_lines):
+    assert_refused(cluster, "sort-file", 500 * line + last_lines, ["record_index=500,"])
 
 
 def test_mainframe_records_with_binary_fields_are_accepted(cluster):

@@ -75,7 +75,7 @@ pb::ClientStatus ClientTable::stage_revocation_until(const std::string& name, st
   status.set_name(name);
   status.set_revoked_unix_ms(std::max({unix_ms, status.created_unix_ms(), status.revoked_unix_ms()}));
   term_.catalog.put(make_catalog_key(kClientPrefix, name), status);
-  term_.stage_catalog_version();
+  membership_.stage_catalog_version();
   term_.catalog.run_after_commit([this] { membership_.set_revocations(encode_revocations(list_revocations())); });
   return status;
 }

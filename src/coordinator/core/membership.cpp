@@ -309,6 +309,13 @@ void Membership::send(const std::string& name, pb::CoordinatorMessage& message) 
   term_.environment.send_message(sessions_.at(name).connection, message);
 }
 
+void Membership::stage_catalog_version() {
+  if (!has_any_registration_) return;
+  const std::uint64_t version = term_.catalog_version + 1;
+  term_.catalog.put(kCatalogHeaderKey, make_catalog_header(term_.catalog_id, version));
+  term_.catalog.run_after_commit([this, version] { term_.catalog_version = std::max(term_.catalog_version, version); });
+}
+
 void Membership::announce_catalog_version() {
   pb::CoordinatorMessage message;
   for (const auto& [name, worker] : workers_) send(name, message);

@@ -55,6 +55,10 @@ class Membership {
   // Sets the leader's header in `message`. Does nothing if the worker is not connected.
   void send(const std::string& name, pb::CoordinatorMessage& message);
 
+  // Increments the catalog's version with the next commit. Each later message tells it to a worker, which can then
+  // reveal a copy of etcd that lacks this commit. Does nothing until a worker has registered, lest such a copy catch up
+  // first.
+  void stage_catalog_version();
   // Sends an empty message to all workers, for a commit that no other message follows.
   void announce_catalog_version();
   // Sends the names of all workers to those that lack them. The worker records must have been committed.

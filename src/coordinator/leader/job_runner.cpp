@@ -582,7 +582,7 @@ void JobRunner::stage_end(pb::JobStatus::State state) {
   final_record.clear_reserved_space();
   *final_record.mutable_status() = get_status();
   cluster_.history.stage_job(std::move(final_record));
-  term_.stage_catalog_version();
+  cluster_.membership.stage_catalog_version();
   cluster_.membership.stage_changed_records();
   term_.catalog.run_after_commit([this, state] {
     term_.environment.notify_job_changed(get_job_id());

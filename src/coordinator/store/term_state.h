@@ -43,14 +43,6 @@ struct TermState {
 
   double get_seconds() const { return clock.get_seconds(); }
 
-  // Increments the version with the next commit. Each later message tells it to a worker, which can then reveal a copy
-  // of etcd that lacks this commit.
-  void stage_catalog_version() {
-    catalog.put(kCatalogHeaderKey, make_catalog_header(catalog_id, catalog_version + 1));
-    catalog.run_after_commit(
-        [this, version = catalog_version + 1] { catalog_version = std::max(catalog_version, version); });
-  }
-
   void record_event(const std::string& job_id, const std::string& kind, const std::string& message) {
     environment.log_event(job_id, kind, message);
   }
