@@ -26,14 +26,15 @@ checked for imported files.
 
 The ledger could check the imports again before each task. Cleanups and imports would then have to exclude each other
 across failovers, and a hung export root would block every import. That was not built. A tester found that the first
-version took a user's copy on shared storage for the export, and dropped the removals of 0.4.1. The ledger therefore
-also stores the directories that the job has removed itself, each identified by its first file name.
+version took a user's copy on shared storage for the export. The ledger therefore also stores the directories that the
+job has removed itself, each identified by its first file name.
 
 ## Cost
 
 An export that only a down worker holds cannot be inspected, so `unexport DIRECTORY` exits with 3 instead of deferring
-it. A removal that 0.4.1 has left pending names no export, so it takes a directory only if its ctime is older than the
-job. A copy of a down worker's own directory cannot be imported while its removal is pending.
+it. A removal that 0.4.1 has left pending names no export, so it deletes no confirmed one, and
+[must be repeated](bug-migrated-removal-deletes-export.md). A copy of a down worker's own directory cannot be imported
+while its removal is pending, and [is deleted](bug-restored-export-copy-deleted.md) if it replaces the original.
 
 ## Tests
 

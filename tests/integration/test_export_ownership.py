@@ -117,6 +117,29 @@ def test_copy_of_the_directory_of_a_down_worker_can_be_imported(cluster):
     cluster.run("import", "archive", "--glob", "copy", "--worker", "worker-0")
 
 
+@pytest.mark.xfail(strict=True, reason="a copy has the part ID of the directory whose removal is pending")
+def test_returning_worker_keeps_a_restored_copy_in_its_own_root(cluster):
+    cluster.run("export", "data", "night")
+    directories = list_export_directories(cluster)
+    for directory in directories:
+        shutil.copytree(directory, directory.with_name("backup"))
+    cluster.kill_workers_and_wait(2)
+    cluster.run("unexport", "night", "--job-id", "removal")
+    for directory in directories:
+        shutil.rmtree(directory, ignore_errors=True)
+        directory.with_name("backup").rename(directory)
+    expected_files = list_exported_files(directories)
+    restored_directory = cluster.list_disks(2)[0] / "export/night"
+    mtime_ns = restored_directory.stat().st_mtime_ns
+    cluster.start()
+    wait_until(
+        lambda: not restored_directory.exists() or restored_directory.stat().st_mtime_ns != mtime_ns,
+        "the removal has claimed the directory",
+    )
+    wait_for_tasks(cluster, 2, "removal")
+    assert list_exported_files(directories) == expected_files
+
+
 def test_cancelled_retry_keeps_the_confirmed_export(cluster):
     cluster.run(*RETRY)
     cluster.put_bytes("data", NEW_RECORDS, "--replace")

@@ -18,12 +18,12 @@ void add_distinct_ids(google::protobuf::RepeatedField<std::uint64_t>& ids,
   ids.Assign(distinct_ids.begin(), distinct_ids.end());
 }
 
-// Up to release 0.4.1, a cleanup named its job instead of its attempt and the exports that it had inspected.
+// Up to release 0.4.1, a revocation named the job instead of its attempt. A removal of those releases has no
+// inspected_export_ids, so it deletes no confirmed export.
 void migrate_cleanup_task(pb::ExportTask& task) {
   if (!task.unsuccessful_job_ids().empty() && task.step() == pb::ExportTask::revoke) {
     task.add_unsuccessful_attempts(task.marker().attempt() - 1);
   }
-  if (!task.unsuccessful_job_ids().empty() && task.step() == pb::ExportTask::remove) task.set_lacks_inspection(true);
   task.clear_unsuccessful_job_ids();
 }
 

@@ -93,16 +93,9 @@ bool ExportDirectory::may_remove() const {
   const std::optional<CurrentMarker> current = find_current_marker(path_);
   if (!current || current->is_foreign()) return false;
   const std::optional<pb::ExportMarker> confirmed = find_confirmed_marker();
-  if (!confirmed || task_->lacks_inspection()) return true;
+  if (!confirmed) return true;
   return std::ranges::count(task_->inspected_export_ids(), get_export_id(*confirmed)) > 0 &&
          std::ranges::count(task_->removed_part_ids(), get_export_part_id(*confirmed)) == 0;
-}
-
-// An attempt is about the Unix time in milliseconds, and a rename of the directory changes its ctime.
-bool ExportDirectory::has_changed_since_attempt() const {
-  struct stat status {};
-  if (io::get_file_system().stat(path_, status) != 0) io::throw_errno("access", path_);
-  return std::cmp_greater(io::convert_status(status).ctime_ns / 1'000'000, task_->marker().attempt());
 }
 
 // The marker is read first, because a worker that shares the directory removes it last.
@@ -341,7 +334,6 @@ void ExportDirectory::remove() const {
     if (is_claimed()) release();
     return;
   }
-  if (task_->lacks_inspection() && holds_confirmed_export() && has_changed_since_attempt()) return;
   const auto remove_export = [this] {
     if (!may_remove()) return;
     for (const std::string& name : list_backup_names()) remove_entry(name);

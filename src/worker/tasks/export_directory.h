@@ -94,7 +94,6 @@ class ExportDirectory {
   // Returns the _SUCCESS of the confirmed export, which may be in the latest backup.
   std::optional<pb::ExportMarker> find_confirmed_marker() const;
   bool may_remove() const;
-  bool has_changed_since_attempt() const;
   std::vector<std::string> list_earlier_staging_names() const;
   bool may_replace(const pb::ExportMarker& marker) const;
   bool has_later_claim() const;

@@ -60,5 +60,22 @@ TEST_F(ExportLedgerTest, StoredRevocationThatNamesItsJobRevokesItsAttempt) {
   EXPECT_THAT(load_ledger().list_unsuccessful_attempts(), testing::ElementsAre(7));
 }
 
+TEST_F(ExportLedgerTest, MigrationAuthorizesNoDeletionForAStoredRemovalThatNamesItsJob) {
+  pb::ExportTask expected_task;
+  expected_task.set_step(pb::ExportTask::remove);
+  expected_task.mutable_marker()->set_attempt(8);
+  pb::ExportLedgerRecord record;
+  pb::ExportCleanup& cleanup = *record.add_cleanups();
+  cleanup.add_workers("down");
+  *cleanup.mutable_task() = expected_task;
+  cleanup.mutable_task()->add_unsuccessful_job_ids("removal");
+  cluster_.store.entries[kExportLedgerKey] = record.SerializeAsString();
+
+  load_ledger().begin_attempt(task_);
+  ASSERT_TRUE(record.ParseFromString(cluster_.store.entries[kExportLedgerKey]));
+  ASSERT_EQ(record.cleanups_size(), 2);
+  EXPECT_EQ(record.cleanups(0).task().DebugString(), expected_task.DebugString());
+}
+
 }  // namespace
 }  // namespace pipesort::coordinator::simulation

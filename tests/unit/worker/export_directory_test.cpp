@@ -359,14 +359,9 @@ TEST_F(ExportReplacementTest, RemovalLeavesAConfirmedExportThatItsJobHasNotInspe
   expect_export(1, "old");
 }
 
-TEST_F(ExportReplacementTest, RemovalWithoutAnInspectionTakesOnlyADirectoryThatIsOlderThanItsJob) {
-  for (const std::uint64_t attempt : {std::uint64_t{2}, std::uint64_t{INT64_MAX}}) {
-    expect_export(1, "old");
-    const ExportDirectory removal = make_replacement(attempt, pb::ExportTask::remove);
-    tasks_.back().set_lacks_inspection(true);
-    removal.remove();
-  }
-  EXPECT_TRUE(read_directory().empty());
+TEST_F(ExportReplacementTest, RemovalWithoutAnInspectionKeepsAConfirmedExportThatIsOlderThanItsJob) {
+  make_replacement(INT64_MAX, pb::ExportTask::remove).remove();
+  expect_export(1, "old");
 }
 
 TEST_F(ExportDirectoryTest, CompletedAttemptCannotBeClaimedAgain) {

@@ -1,0 +1,23 @@
+# An import omits a worker that is newer than a restored etcd snapshot (open)
+
+## Found by
+
+Independent testing by a model, of the fix for [B-5](bug-b-5-etcd-snapshot.md).
+
+## How it showed
+
+A worker joined after an etcd snapshot, and was down when the snapshot was restored. No job had ended in between. An
+`import` exited with 0 and had 1,000 of 2,000 records.
+
+## Cause
+
+A new worker does not advance the catalog's version. The leader therefore does not recognize the snapshot, and does not
+adopt the names that the other workers have stored.
+
+## Fix
+
+None was tried. It would change when the version advances, on which the detection of every snapshot depends.
+
+## Tests
+
+`test_snapshot_membership.py`: `test_import_needs_newer_worker`, whose case without a later job is an expected failure.
