@@ -7,10 +7,16 @@ Independent testers, which are models, found it in release 0.4.1 (parts: history
 **Cause.** The submission required each input to exist.
 
 **Fix.** An input may be pending without a generation. The job is validated when its wait ends. An independent check of
-this fix, by a model, showed that a key was still checked against an older generation, if there was one; that check is
-deferred too.
+this fix, by a model, showed that a key was still checked against an older generation, if there was one.
 
-**Cost.** An invalid key in such a job is reported only then.
+**Attempt.** Ignoring validation errors while an input was pending also queued requests that no input makes valid, such
+as `--replicas 1000`. Their failure then refused the valid readers behind them, as another such check showed. It was
+reverted. A fix has to separate the checks that depend on the input from the others.
+
+**Open.** A key that fits only the awaited generation is rejected at submission, with exit code 2.
+
+**Cost.** An invalid request whose input does not exist yet is reported only when its wait ends.
 
 **Tests.** `test_name_order.py`: `test_jobs_wait_for_an_input_that_is_being_created`,
-`test_key_must_fit_only_the_awaited_generation`.
+and the expected failure `test_key_must_fit_only_the_awaited_generation`. `test_queued_job_interference.py`:
+`test_invalid_request_behind_a_writer_does_not_refuse_a_later_export`.

@@ -7,11 +7,22 @@ Independent testers, which are models, found it in release 0.4.1 (parts: jobs).
 **Cause.** A job that a running job excluded did not keep later ones from starting.
 
 **Fix.** While only an exclusion keeps a job from starting, it keeps its turn: the jobs behind it wait if it excludes
-them, or if both need the main pool. Giving it that precedence from its submission was rejected, because an export that
+them. Giving it that precedence from its submission was rejected, because an export that
 waits for a large sort would then stop all imports. The first version never ended that precedence, and an independent
 check showed the same delay.
 
-**Cost.** An import or a large job can wait for such an export, and for the imports that are running.
+The second version also reserved the main pool for the export. An independent tester, which is a model, showed that one
+hung import root then stopped unrelated sorts, and that a sort behind the export could not preempt an import. That
+reservation was removed.
+
+**Open.** While a later job has the main pool, new imports start. Large jobs and imports that keep overlapping can
+therefore delay the export. After a sort has preempted the import, an earlier export of the same priority runs first.
+On disks of 1 MB/s, the sort then missed a deadline of 10 s.
+
+**Cost.** An import can wait for such an export, and for the imports that are running.
 
 **Tests.** `test_queue_waits.py`: `test_imports_do_not_overtake_a_job_that_an_import_excludes`,
-`test_import_does_not_wait_for_an_export_that_waits_for_memory`.
+`test_import_does_not_wait_for_an_export_that_waits_for_memory`. `test_queued_job_interference.py`:
+`test_sort_runs_while_an_export_waits_for_a_hung_import`,
+`test_sort_preempts_an_import_that_excludes_an_earlier_export`, and the expected failure
+`test_import_does_not_overtake_an_export_after_a_large_job_has`.

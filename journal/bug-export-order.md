@@ -19,4 +19,5 @@ way round.
 **Tests.** `test_name_order.py`: `test_export_does_not_undo_a_later_export`,
 `test_unexport_waits_only_for_an_earlier_export_of_its_directory`,
 `test_export_does_not_undo_a_later_export_through_a_symbolic_link`; `test_queue_waits.py`:
-`test_export_with_a_deadline_preempts_for_the_export_jobs_ahead_of_it`.
+`test_export_with_a_deadline_preempts_for_the_export_jobs_ahead_of_it`; `test_queued_job_interference.py`: the expected
+failure `test_export_does_not_undo_a_later_unexport_through_a_symbolic_link`.

@@ -127,9 +127,6 @@ void JobRunner::validate_request() {
   if (!has_all_inputs(record_)) return;
   try {
     record_prediction(*make_job({}));
-  } catch (const InvalidInputError&) {
-    // A key may fit the generation that an earlier job has yet to write. update_names() repeats the validation.
-    if (!has_pending_input(record_) || get_request().has_export_()) throw;
   } catch (const std::logic_error& error) {
     throw make_internal_error(error);
   }

@@ -108,9 +108,10 @@ bool JobScheduler::is_excluded(const JobRunner& job) const {
   const auto excludes_job = [&](const JobRunner* other) {
     return other->is_running() && are_exclusive(job.get_request(), other->get_request());
   };
-  // Otherwise jobs that overlap each other would keep that one from starting forever.
+  // Otherwise jobs that overlap each other would keep that one from starting forever. It does not reserve the main
+  // pool, because the import that excludes it may hang.
   const auto has_precedence = [&](const JobRunner* other) {
-    return are_exclusive(job.get_request(), other->get_request()) || (needs_main_pool(job) && needs_main_pool(*other));
+    return are_exclusive(job.get_request(), other->get_request());
   };
   return std::ranges::any_of(jobs_, excludes_job) || std::ranges::any_of(excluded_jobs_, has_precedence);
 }

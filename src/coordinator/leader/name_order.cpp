@@ -125,11 +125,6 @@ bool update_pending_names(const NameWriters& earlier_writers, pb::JobRecord& rec
   return true;
 }
 
-bool has_pending_input(const pb::JobRecord& record) {
-  return std::ranges::any_of(get_record_names(record).inputs,
-                             [&](const std::string& name) { return is_pending_name(record, name); });
-}
-
 bool has_all_inputs(const pb::JobRecord& record) {
   return std::ranges::all_of(get_record_names(record).inputs,
                              [&](const std::string& name) { return record.input_dataset_ids().contains(name); });

@@ -43,8 +43,6 @@ void migrate_bindings(const DatasetRegistry& datasets, const JobHistory& history
 // Removes the pending names whose writers have ended. Returns whether there were any.
 bool update_pending_names(const NameWriters& earlier_writers, pb::JobRecord& record);
 
-bool has_pending_input(const pb::JobRecord& record);
-
 // Returns false while an earlier job has yet to create an input.
 bool has_all_inputs(const pb::JobRecord& record);
 
