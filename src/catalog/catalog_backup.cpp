@@ -6,6 +6,7 @@
 #include "catalog/etcd_catalog_store.h"
 #include "io/small_file.h"
 #include "proto/catalog_store.pb.h"
+#include "util/concurrency/wait.h"
 #include "util/error.h"
 #include "util/numeric.h"
 #include "util/random_id.h"
@@ -63,8 +64,17 @@ CatalogEntries read_catalog(const CatalogOptions& options) {
 }
 
 void fill_empty_catalog(const CatalogOptions& options, const CatalogEntries& entries) {
-  const std::unique_ptr<Leadership> leadership =
-      LeaderElection(options, "restore-" + format_id(generate_random_id())).try_campaign();
+  constexpr Seconds kCampaignInterval{0.2};
+  const std::string identity_prefix = "restore-";
+  LeaderElection election(options, identity_prefix + format_id(generate_random_id()));
+  std::unique_ptr<Leadership> leadership = election.try_campaign();
+  // The lease of a restore that was killed has to expire first.
+  const Clock::time_point deadline = Clock::now() + 2 * options.election_timeout;
+  while (!leadership && election.get_other_leader().value_or("").starts_with(identity_prefix) &&
+         Clock::now() < deadline) {
+    sleep_for(kCampaignInterval, {});
+    leadership = election.try_campaign();
+  }
   if (!leadership) throw RefusedError("catalog_prefix={} has a leader: stop all coordinators first", options.prefix);
   try {
     EtcdCatalogStore(options, *leadership).restore(entries);

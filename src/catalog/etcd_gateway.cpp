@@ -23,8 +23,8 @@ std::unique_ptr<httplib::SSLClient> create_client(const net::Address& address, c
   auto client = std::make_unique<httplib::SSLClient>(address.host, address.port, credentials.certificate_path.string(),
                                                      credentials.key_path.string());
   if (!client->is_valid()) {
-    throw InvalidInputError("cannot load certificate={} with key={}", credentials.certificate_path.string(),
-                            credentials.key_path.string());
+    throw CertificateLoadError("cannot load certificate={} with key={}", credentials.certificate_path.string(),
+                               credentials.key_path.string());
   }
   SSL_CTX_set_min_proto_version(client->ssl_context(), TLS1_2_VERSION);
   client->set_ca_cert_path(credentials.ca_path.string());

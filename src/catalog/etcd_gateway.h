@@ -13,8 +13,12 @@
 namespace httplib {
 class SSLClient;
 }
+#include "util/error.h"
 
 namespace pipesort::catalog {
+
+// Each new client of etcd reads the certificate and the key, which do not match while they are being replaced.
+using CertificateLoadError = CodedError<ErrorCode::kInvalidInput, struct CertificateLoadErrorTag>;
 
 struct EtcdOptions {
   // At least one.

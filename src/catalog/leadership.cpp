@@ -68,9 +68,17 @@ std::unique_ptr<Leadership> LeaderElection::try_campaign() {
   const Clock::time_point lease_start = Clock::now();
   last_lease_id_ = client_.create_lease(options_.election_timeout);
   EtcdEntry winner = client_.create(key, identity_, last_lease_id_);
-  if (winner.lease_id == last_lease_id_) return std::make_unique<Leadership>(options_, std::move(winner), lease_start);
-  other_leader_ = winner.value;
-  return nullptr;
+  if (winner.lease_id != last_lease_id_) {
+    other_leader_ = winner.value;
+    return nullptr;
+  }
+  try {
+    return std::make_unique<Leadership>(options_, std::move(winner), lease_start);
+  } catch (const CertificateLoadError&) {
+    // Otherwise this process would win each later election too.
+    client_.revoke_lease(last_lease_id_);
+    throw;
+  }
 }
 
 }  // namespace pipesort::catalog

@@ -3,12 +3,13 @@
 import pytest
 from harness.disk_images import use_disk_images
 from harness.program import EXIT_FAILED, EXIT_REFUSED
-from harness.records import assert_same_records, make_records
+from harness.records import assert_same_records, make_records, sort_records
 from harness.stored_files import (
     acquire_lease,
     get_condition,
     list_data_files,
     list_locations,
+    set_repair_delay,
     wait_for_phase,
     wait_for_repair_job,
 )
@@ -143,7 +144,7 @@ def test_retirement_deletes_the_managed_copy_of_a_mirrored_import(cluster):
     assert get_condition(cluster) == ("healthy", 1)
 
 
-def test_shared_import_gets_other_readers(start_cluster):
+def start_cluster_with_shared_import(start_cluster):
     cluster = start_cluster(nodes=4, disks=1, failure_timeout="3s")
     root = cluster.directory / "shared"
     root.mkdir()
@@ -153,7 +154,70 @@ def test_shared_import_gets_other_readers(start_cluster):
     cluster.stop()
     cluster.start()
     cluster.run("import", "data", "--glob", "part-*", "--shared")
+    return cluster
+
+
+def test_shared_import_gets_other_readers(start_cluster):
+    cluster = start_cluster_with_shared_import(start_cluster)
     cluster.run("nodes", "retire", "worker-0")
     assert {len(locations) for locations in list_locations(cluster)} == {3}
     cluster.kill_workers_and_wait(0, 1, 2)
     assert_same_records(cluster.get_bytes("data"), RECORDS * 4)
+
+
+def test_shared_import_gets_a_reader_for_a_removed_worker(start_cluster):
+    cluster = start_cluster_with_shared_import(start_cluster)
+    set_repair_delay(cluster, "1s")
+    cluster.kill_workers_and_wait(0)
+    assert get_condition(cluster) == ("healthy", 1)
+    cluster.run("nodes", "remove", "worker-0")
+    wait_until(lambda: get_condition(cluster) == ("healthy", 2), "each file has three readers", 30)
+
+
+@pytest.mark.xfail(strict=True, reason="`nodes retire` reports the outcome of its repair, which covers whole datasets")
+def test_retirement_succeeds_although_another_worker_has_lost_a_file(cluster):
+    cluster.put_bytes("data", RECORDS, "--replicas", 1)
+    cluster.kill_workers_and_wait(0)
+    cluster.run("nodes", "retire", "worker-1")
+    assert list_data_files(cluster, 1) == []
+    cluster.start()
+    assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+def test_retirement_deletes_a_data_file_without_checksums(cluster):
+    cluster.put_bytes("data", RECORDS)
+    path = list_data_files(cluster, 0)[0]
+    wait_until((path.parent / "published").exists, "the dataset is published")
+    cluster.kill("worker", 0)
+    path.with_suffix(".crc").unlink()
+    cluster.start()
+    cluster.run("nodes", "retire", "worker-0")
+    assert list_data_files(cluster, 0) == []
+
+
+def test_retirement_waits_for_a_preempted_sort(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1)
+    cluster.put_bytes("input", RECORDS * 5)
+    cluster.throttle_workers("20kB/s")
+    cluster.run("sort", "input", "data", "--replicas", 1, "--job-id", "preempted", "--detach")
+    cluster.wait_for_status("preempted", lambda status: status["state"] == "running", "it runs")
+    cluster.run("verify", "input", "--priority", 1, "--deadline", "1ms", "--detach")
+    cluster.wait_for_status("preempted", lambda status: status["state"] == "queued", "it is preempted")
+    cluster.run("nodes", "drain", "worker-0")
+    assert cluster.list_nodes()["worker-0"]["remaining_jobs"] == ["preempted"]
+    retirement = cluster.spawn("nodes", "retire", "worker-0", "--quiet")
+    cluster.throttle_workers("1GB/s")
+    retirement.wait()
+    assert cluster.run_json("status", "preempted")["state"] == "succeeded"
+    assert list_data_files(cluster, 0) == []
+    cluster.kill("worker", 0)
+    assert_same_records(cluster.get_bytes("data"), sort_records(RECORDS * 5))
+
+
+@pytest.mark.xfail(strict=True, reason="a mirrored import without --replicas has replica_count=1")
+def test_retirement_keeps_the_protection_of_a_default_mirrored_import(cluster):
+    for node_index in (0, 1):
+        cluster.write_import_file(node_index, 0, "part", RECORDS)
+    cluster.run("import", "data", "--glob", "part", "--mirrored")
+    cluster.run("nodes", "retire", "worker-0")
+    assert get_condition(cluster) == ("healthy", 1)

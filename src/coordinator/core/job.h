@@ -140,6 +140,9 @@ class Job {
   // remaining_is_lower_bound, they are extrapolated from progress.
   virtual void fill_status(pb::JobStatus& status) const = 0;
 
+  // Whether the job is repairing or scrubbing this dataset, as opposed to having it on its list.
+  virtual bool is_repairing_dataset(std::uint64_t /*dataset_id*/) const { return false; }
+
   // The client's requests for a put job. An Error is returned to the client, and fails the job too.
   virtual pb::PutAllocation allocate_put_files(const pb::PutAllocationRequest& /*request*/) { throw_not_put(); }
   virtual void commit_put(const pb::PutCommitRequest& /*request*/) { throw_not_put(); }

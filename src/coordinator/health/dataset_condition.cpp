@@ -28,6 +28,7 @@ void add_file_condition(const pb::DataFile& file, const ReplicationTarget& targe
     if (is_draining) condition.needed_draining_workers.insert(replica.worker());
     if (!is_replica_present(presence, file.id(), replica)) {
       condition.has_bad_replica |= !replica.has_imported() && is_disk_reachable(workers, replica);
+      condition.has_unreachable_replica |= !is_disk_reachable(workers, replica);
       continue;
     }
     const WorkerInfo& holder = workers.at(replica.worker());
@@ -35,8 +36,8 @@ void add_file_condition(const pb::DataFile& file, const ReplicationTarget& targe
     if (!is_draining) staying.add_replica(holder, replica);
   }
   if (target.is_met(staying)) {
-    condition.is_repairable |=
-        has_draining_holder || find_redundant_replica(file, workers, target.domain_count).has_value();
+    condition.is_repairable |= has_draining_holder || lacks_shared_reader(file, workers) ||
+                               find_redundant_replica(file, workers, target.domain_count).has_value();
     return;
   }
   if (present.domains.empty() && protection.get_file_tolerance(file) < 0) {
@@ -74,6 +75,7 @@ void add_parity_condition(const storage::ParityIndex& index, const WorkerPresenc
   const Protection staying(index, workers, [&](std::uint64_t file_id, const pb::Replica& replica) {
     if (!is_replica_present(presence, file_id, replica)) {
       has_absent_replica = true;
+      condition.has_unreachable_replica |= !is_disk_reachable(workers, replica);
       return false;
     }
     if (workers.at(replica.worker()).is_draining) draining_workers.insert(replica.worker());

@@ -17,12 +17,14 @@ struct DatasetCondition {
   // Absent unless the cluster has racks.
   std::optional<bool> survives_rack_loss;
   // Some readable file has fewer replicas or less parity outside draining workers than the live workers could hold,
-  // or a replica too many, or a key index is lost.
+  // or a replica too many, or a shared file has lost a reader, or a key index is lost.
   bool is_repairable = false;
   // It is repairable although every listed replica is present, so no worker that returns would restore its parity.
   bool needs_encoding = false;
   // A managed replica on a working disk is marked as bad. A repair reads it again, and may find it intact.
   bool has_bad_replica = false;
+  // A listed replica is on a worker that is down, or on a failed disk.
+  bool has_unreachable_replica = false;
   // Draining workers with a listed file that has not been replaced yet.
   std::set<std::string> needed_draining_workers;
 };

@@ -64,4 +64,17 @@ std::optional<int> find_redundant_replica(const pb::DataFile& file, const Worker
   return std::nullopt;
 }
 
+bool lacks_shared_reader(const pb::DataFile& file, const WorkerMap& workers) {
+  const auto is_same_file = [&](const pb::Replica& replica) {
+    const pb::ImportedFile& first = file.replicas(0).imported();
+    return replica.has_imported() && replica.imported().inode() == first.inode() &&
+           replica.imported().ctime_ns() == first.ctime_ns();
+  };
+  const auto staying_count = std::ranges::count_if(file.replicas(), [&](const pb::Replica& replica) {
+    return workers.contains(replica.worker()) && !workers.at(replica.worker()).is_draining;
+  });
+  return file.replicas_size() > 1 && staying_count < file.replicas_size() &&
+         std::cmp_less(staying_count, kSharedReaderCount) && std::ranges::all_of(file.replicas(), is_same_file);
+}
+
 }  // namespace pipesort::coordinator

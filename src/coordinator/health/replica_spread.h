@@ -53,4 +53,10 @@ bool improves_spread(const ReplicaSpread& spread, const WorkerInfo& holder, std:
 std::optional<int> find_redundant_replica(const pb::DataFile& file, const WorkerMap& workers,
                                           std::uint32_t replica_count);
 
+// Any worker can read a shared file. This many are listed, so that reads survive the loss of two.
+inline constexpr std::size_t kSharedReaderCount = 3;
+
+// Returns whether `file` is on shared storage, and draining or removed workers leave it fewer readers than that.
+bool lacks_shared_reader(const pb::DataFile& file, const WorkerMap& workers);
+
 }  // namespace pipesort::coordinator

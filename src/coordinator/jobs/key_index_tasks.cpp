@@ -2,16 +2,37 @@
 
 #include <algorithm>
 
+#include "coordinator/protection/replica_tasks.h"
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "storage/files/stored_files.h"
 
 namespace pipesort::coordinator {
+namespace {
+
+// Returns the disks that have no room for the largest index.
+DiskIdSet select_full_disks(const pb::Manifest& manifest, const WorkerMap& workers) {
+  std::uint64_t byte_count = 0;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::KeyIndex& index : partition.key_indexes())
+      byte_count = std::max(byte_count, index.file().record_count() * manifest.header().record_size());
+  }
+  PlannedSpace space(workers);
+  DiskIdSet full_disks;
+  for (const WorkerInfo* worker : list_writable_workers(workers)) {
+    for (const std::uint32_t disk_index : worker->list_writable_disks({})) {
+      if (!space.has_room({worker->name, disk_index}, byte_count)) full_disks.emplace(worker->name, disk_index);
+    }
+  }
+  return full_disks;
+}
+
+}  // namespace
 
 TaskSpecs plan_key_indexes(const pb::Manifest& manifest, const WorkerMap& workers) {
   const auto is_lost = [&](const pb::DataFile& file) { return list_usable_replicas(workers, file).empty(); };
   const auto is_draining = [&](const pb::Replica& replica) { return workers.at(replica.worker()).is_draining; };
-  const ReplicaPlacement placement = make_placement(workers);
+  const ReplicaPlacement placement = make_placement(workers, {}, select_full_disks(manifest, workers));
   const std::size_t node_count = placement.get_nodes().size();
   TaskSpecs specs;
   // Each dataset starts at another worker.

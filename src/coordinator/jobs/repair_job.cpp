@@ -48,6 +48,10 @@ class RepairJob final : public Job {
     status.set_progress(std::min(1.0, visit_count / static_cast<double>(std::max<std::size_t>(datasets_.size(), 1))));
   }
 
+  bool is_repairing_dataset(std::uint64_t dataset_id) const override {
+    return current_ != nullptr && current_->manifest->header().dataset_id() == dataset_id;
+  }
+
  private:
   struct DatasetState {
     ManifestPointer manifest;

@@ -1,12 +1,10 @@
 #pragma once
 
+#include "coordinator/health/replica_spread.h"
 #include "coordinator/tasks/task_group.h"
 
 // An imported file on shared storage has several replicas that name the same file. Their workers are its *readers*.
 namespace pipesort::coordinator {
-
-// Any worker can read a shared file. This many are listed, so that reads survive the loss of two.
-inline constexpr std::size_t kSharedReaderCount = 3;
 
 // Returns confirm tasks that ask one more worker for each shared file that has too few readers besides draining and
 // removed ones. Each `attempt_index` selects other workers.

@@ -24,6 +24,10 @@ bool has_running_job(const std::map<std::string, std::unique_ptr<JobRunner>>& jo
   return std::ranges::any_of(jobs, [](const auto& entry) { return entry.second->is_running(); });
 }
 
+bool is_repair_without_scrub(const pb::JobRequest& request) {
+  return request.has_repair() && !request.repair().scrub();
+}
+
 }  // namespace
 
 JobQueue::JobQueue(ClusterState& cluster, catalog::CatalogEntries& entries) : cluster_(cluster) {
@@ -183,10 +187,15 @@ std::string JobQueue::submit_job(pb::JobRequest request, const std::string& clie
   return job_id;
 }
 
+bool JobQueue::has_repair() const {
+  return std::ranges::any_of(jobs_,
+                             [](const auto& entry) { return is_repair_without_scrub(entry.second->get_request()); });
+}
+
 void JobQueue::add_job(pb::JobRecord record) {
   TermState& term = cluster_.term;
   check_and_bind_names(record);
-  if (is_full()) {
+  if (jobs_.size() >= kMaxJobCount && (!is_repair_without_scrub(record.status().request()) || has_repair())) {
     throw RefusedError("the queue holds max_unfinished_job_count={} jobs", kMaxJobCount);
   }
   record.set_sequence(++last_sequence_);

@@ -26,7 +26,8 @@ class JobQueue {
   // Throws what submit_job() would throw for the names in `request`.
   void check_names(const pb::JobRequest& request) const;
 
-  bool is_full() const { return jobs_.size() >= kMaxJobCount; }
+  // Whether a repair without a scrub is unfinished. Otherwise even a full queue accepts one.
+  bool has_repair() const;
   // Whether a job that fits only without the reservations of others would wait for them.
   bool has_budget_holder() const {
     return std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second->has_budget(); });

@@ -38,6 +38,9 @@ class JobRunner final : public ResumableJobContext {
 
   const pb::MemoryBudget& get_budget() const override { return budget_; }
   bool has_budget() const { return is_running() && budget_.pool() != pb::MemoryBudget::none; }
+  bool is_repairing_dataset(std::uint64_t dataset_id) const {
+    return is_running() && job_ && job_->is_repairing_dataset(dataset_id);
+  }
   bool has_main_pool() const { return is_running() && budget_.pool() == pb::MemoryBudget::main; }
   bool is_waiting_for_budget() const;
   // Returns the result of choose_reserve_budget(), which is kept while `reserve_bytes` and the inputs stay the same.

@@ -18,11 +18,8 @@ constexpr int kMaxDoublingCount = 6;
 
 void RepairTrigger::handle_tick() {
   if (cluster_.membership.is_awaiting_workers()) return;
-  const bool has_repair = std::ranges::any_of(queue_.get_jobs(), [](const auto& entry) {
-    return entry.second->get_request().has_repair() && !entry.second->get_request().repair().scrub();
-  });
-  if (has_repair) interrupt_scrub();
-  const bool may_submit = !has_repair && !queue_.is_full();
+  const bool may_submit = !queue_.has_repair();
+  if (!may_submit) interrupt_scrub();
   if (may_submit && encode_new_datasets()) return;
   const double now = cluster_.term.get_seconds();
   if (now - checked_seconds_ < cluster_.term.options.repair_delay_seconds / kChecksPerDelay) return;
@@ -46,27 +43,41 @@ void RepairTrigger::check_datasets(bool may_submit) {
   const double delay_seconds = cluster_.term.options.repair_delay_seconds;
   std::map<std::uint64_t, RepairNeed> previous_needs = std::exchange(needs_, {});
   std::vector<DatasetPin> selected_datasets;
+  // Those whose bad replicas cannot be replaced, and have been read in vain before. The fault may have passed since.
+  std::vector<DatasetPin> rechecked_datasets;
   bool is_any_due = false;
-  const bool is_scrubbing = std::ranges::any_of(queue_.get_jobs(), [](const auto& entry) {
+  const auto scrub = std::ranges::find_if(queue_.get_jobs(), [](const auto& entry) {
     return entry.second->is_running() && entry.second->get_request().repair().scrub();
   });
+  const bool is_scrubbing = scrub != queue_.get_jobs().end();
   for (const DatasetPin& dataset : cluster_.datasets.list_all()) {
     const DatasetCondition& condition = dataset->get_recent_condition(cluster_.membership);
     if (!condition.is_repairable && !condition.has_bad_replica) continue;
     if (cluster_.datasets.is_retired(dataset->get_id()) && condition.needed_draining_workers.empty()) continue;
     RepairNeed& need = needs_[dataset->get_id()] = previous_needs[dataset->get_id()];
-    // One repair shows whether bad replicas that cannot be replaced are really bad.
-    if (need.attempt_count > 0 && (!may_submit || !condition.is_repairable)) continue;
+    if (need.attempt_count > 0 && !may_submit) continue;
+    const bool is_recheck = need.attempt_count > 0 && !condition.is_repairable;
+    // A scrub replaces the bad replicas of its current dataset itself, and would otherwise restart at each finding.
+    if (is_scrubbing && scrub->second->is_repairing_dataset(dataset->get_id()) && !condition.has_unreachable_replica &&
+        condition.needed_draining_workers.empty()) {
+      continue;
+    }
     // Repairs that keep failing must not interrupt a scrub for ever.
-    if (is_scrubbing && need.attempt_count >= kMaxDoublingCount) continue;
+    if (is_scrubbing && (is_recheck || need.attempt_count >= kMaxDoublingCount)) continue;
     const double since_seconds = need.since_seconds.value_or(now);
     need.since_seconds = since_seconds;
     const bool is_due =
         now - since_seconds >= std::ldexp(delay_seconds, std::min(need.attempt_count, kMaxDoublingCount));
+    if (is_recheck) {
+      if (is_due) rechecked_datasets.push_back(dataset);
+      continue;
+    }
     if (is_due || need.attempt_count == 0) selected_datasets.push_back(dataset);
     is_any_due |= is_due;
   }
-  if (!is_any_due || !may_submit) return;
+  // A recheck is likely to fail, so it shares no job with other datasets.
+  if (!is_any_due) selected_datasets = std::move(rechecked_datasets);
+  if (selected_datasets.empty() || !may_submit) return;
   pb::RepairRequest repair;
   for (const DatasetPin& dataset : selected_datasets) {
     RepairNeed& need = needs_.at(dataset->get_id());

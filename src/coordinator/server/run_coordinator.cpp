@@ -97,10 +97,13 @@ void run_coordinator(const std::filesystem::path& config_path, const std::stop_t
                                  thread_stop);
   });
   catalog::LeaderElection election(config.catalog, get_process_identity(api_address, config.advertised_api_address));
-  while (std::unique_ptr<catalog::Leadership> leadership =
-             wait_for_leadership(election, proxy, config.catalog, transport, stop)) {
-    run_leader_term(config, *leadership, transport, state, metrics, stop);
-    leadership.reset();
+  while (!stop.stop_requested()) {
+    try {
+      if (const auto leadership = wait_for_leadership(election, proxy, config.catalog, transport, stop))
+        run_leader_term(config, *leadership, transport, state, metrics, stop);
+    } catch (const catalog::CertificateLoadError& error) {
+      spdlog::warn("campaign_failed error={}", quote_log_value(error.what()));
+    }
     // A standby gets the first attempt, in case the term ended for a reason that is local to this process.
     sleep_unless_stopped(2 * kCampaignInterval, stop);
   }

@@ -109,8 +109,15 @@ std::optional<DiskLocation> ReplicaPlacement::place_additional_replica(
       entry != ring_index_by_name_.end() ? entry->second : std::hash<std::string>()(source.worker) % ring_.size();
   const std::string avoided_rack =
       source.avoided_rack.empty() ? get_avoided_rack(nodes_[ring_[ring_index]]) : source.avoided_rack;
-  const std::vector<std::uint32_t> peers =
+  std::vector<std::uint32_t> peers =
       find_successors(ring_index, used_domains, avoided_rack, plan::kMaxReplicaPeerCount);
+  const auto has_eligible_disk = [&](std::uint32_t node_index) {
+    return std::ranges::any_of(nodes_[node_index].disk_indexes, [&](std::uint32_t disk_index) {
+      return is_eligible({node_index, disk_index});
+    });
+  };
+  if (is_eligible && std::ranges::none_of(peers, has_eligible_disk))
+    peers = find_successors(ring_index, used_domains, avoided_rack, ring_.size());
   std::optional<DiskLocation> best;
   std::uint64_t best_bytes = 0;
   for (std::size_t peer_step = 0; peer_step < peers.size(); ++peer_step) {

@@ -70,7 +70,7 @@ class ReplicaPlacement {
   // Returns the disk for one more replica, or nothing if every domain is in `used_domains`. Among the peers of the
   // source's worker, it prefers the disks that earlier calls have given the fewest bytes. Among those it rotates, so
   // that a source disk's files reach all peers, and files of equal rank on different disks have different targets.
-  // Only disks that pass `is_eligible` are considered, if it is given.
+  // Only disks that pass `is_eligible` are considered, if it is given. If no peer has one, all successors are.
   std::optional<DiskLocation> place_additional_replica(const CopySource& source,
                                                        std::span<const std::string> used_domains,
                                                        const std::function<bool(DiskLocation)>& is_eligible = {});

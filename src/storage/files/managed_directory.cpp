@@ -42,15 +42,21 @@ bool is_service_file(const fs::path& path) {
          (parse_id(path.stem()) && (extension == ".dat" || extension == ".crc" || extension == ".bad"));
 }
 
+pb::DamagedFile make_whole_file_damage(std::uint64_t dataset_id, std::uint64_t file_id) {
+  pb::DamagedFile file;
+  file.set_dataset_id(dataset_id);
+  file.set_file_id(file_id);
+  file.add_ranges()->set_end(UINT64_MAX);
+  return file;
+}
+
 // An unreadable or malformed damage file marks all bytes as damaged.
 pb::DamagedFile read_damage_file(const fs::path& path, std::uint64_t dataset_id, std::uint64_t file_id) {
   pb::DamagedFile file;
   if (!file.ParseFromString(io::try_read_small_file(path)) || file.file_id() != file_id || file.ranges().empty()) {
-    file.Clear();
-    file.add_ranges()->set_end(UINT64_MAX);
+    return make_whole_file_damage(dataset_id, file_id);
   }
   file.set_dataset_id(dataset_id);
-  file.set_file_id(file_id);
   return file;
 }
 
@@ -157,15 +163,18 @@ ManagedDirectory::Dataset ManagedDirectory::scan_dataset(
     if (path.extension() == ".dat") dataset.commit_times[*file_id] = Clock::now();
     if (path.extension() == ".crc") checksum_file_ids.push_back(*file_id);
   });
-  std::ranges::sort(checksum_file_ids);
-  std::erase_if(dataset.commit_times,
-                [&](const auto& entry) { return !std::ranges::binary_search(checksum_file_ids, entry.first); });
   for (const std::uint64_t file_id : damaged_file_ids) {
     if (!dataset.commit_times.contains(file_id)) {
       io::get_file_system().unlink(get_damage_path(dataset_id, file_id));
       continue;
     }
     damaged_files[file_id] = read_damage_file(get_damage_path(dataset_id, file_id), dataset_id, file_id);
+  }
+  // A file without checksums counts as damaged, so that the leader knows of it and orders its deletion.
+  std::ranges::sort(checksum_file_ids);
+  for (const auto& [file_id, commit_time] : dataset.commit_times) {
+    if (!std::ranges::binary_search(checksum_file_ids, file_id))
+      damaged_files[file_id] = make_whole_file_damage(dataset_id, file_id);
   }
   // The previous process may have ended before it synced the marker or the entries.
   if (dataset.is_published) io::File::open_for_reading(get_directory(dataset_id) / kPublishedMarker)->sync();

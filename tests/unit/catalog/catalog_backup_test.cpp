@@ -81,5 +81,15 @@ TEST(CatalogBackupTest, InterruptedRestoreIsRefusedByLeadersAndCanBeRepeated) {
   EXPECT_EQ(read_catalog(options), kEntries);
 }
 
+TEST(CatalogBackupTest, RestoreWaitsForTheLeaseOfAKilledRestore) {
+  const CatalogOptions options = EtcdProcess::get_shared().make_options();
+  EtcdClient client(options.etcd, options.election_timeout);
+  client.create(options.prefix + "leader", "restore-killed", client.create_lease(std::chrono::seconds(2)));
+  CatalogOptions restore_options = options;
+  restore_options.election_timeout = std::chrono::seconds(30);
+  fill_empty_catalog(restore_options, kEntries);
+  EXPECT_EQ(read_catalog(options), kEntries);
+}
+
 }  // namespace
 }  // namespace pipesort::catalog
