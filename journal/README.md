@@ -306,27 +306,41 @@ Each entry has one bug. [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md) has 
 - [An import duplicates or omits files](bug-import-selects-wrong-files.md)
 - [Imported files did not follow their disks](bug-imports-on-reordered-disks.md)
 - [An interrupted unexport leaves its staging directory](bug-interrupted-removal.md)
+- [A repair wrote key indexes to full disks](bug-key-index-on-full-disk.md)
+- [The rerun of a killed `catalog restore` was refused](bug-killed-restore-refused.md)
 - [A missed deadline fires no alert](bug-late-job-alert.md)
 - [A leftover next/token gives a client an invalid token](bug-leftover-next-token.md)
 - [Four defects at the limits of `get` and `sort-file`](bug-limits-of-get-and-sort-file.md)
 - [A commit stores megabytes of skipped paths](bug-long-skipped-paths.md)
 - [The lookup of an imported file shows unreadable datasets](bug-lookup-shows-unreadable-datasets.md)
+- [A dataset stayed unavailable after its file had returned](bug-mark-outlasts-open-failure.md)
+- [A removal that 0.4.1 has deferred deletes another export or imported files](bug-migrated-removal-deletes-export.md)
 - [The unit `pipesort-mount` did not restart after a kill](bug-mount-unit-restart.md)
+- [No repair started while the queue was full](bug-no-repair-with-full-queue.md)
 - [A put never used a worker again after one failed call](bug-put-ignores-returned-worker.md)
 - [A failover refused a running put while a worker was down](bug-put-refused-after-failover.md)
 - [Rebuilds always chose the disk that refused them](bug-rebuild-on-unwritable-disk.md)
+- [A repair failed for space although workers had room](bug-repair-ignores-distant-free-worker.md)
 - [A replaced machine displaces its live replacement](bug-replaced-machine-displaces-replacement.md)
 - [A rerun during the cleanup replaced an import by the remaining files](bug-rerun-during-input-removal.md)
 - [A repeated import of many files exits with 5 while a sort runs](bug-rerun-waits-for-memory.md)
 - [After a restore, import omits a newer worker that is down](bug-restore-forgets-newer-worker.md)
+- [A returning worker deletes a restored copy of an export (open)](bug-restored-export-copy-deleted.md)
+- [`nodes retire` lowers the protection of a mirrored import](bug-retire-drops-mirror.md)
+- [`nodes retire` fails for a loss on another worker](bug-retire-fails-for-loss-elsewhere.md)
+- [A data file without checksums was never deleted](bug-retire-leaves-file-without-checksums.md)
 - [The old files of a returned worker replaced an import](bug-returned-worker-outdates-import.md)
 - [A rotation as root stops the services](bug-rotation-as-root.md)
+- [Each bad block that a scrub found restarted it](bug-scrub-restarted-by-own-findings.md)
 - [The second replicas of `put --parity` took the space of the parity](bug-second-replicas-take-parity-space.md)
 - [A host with several workers turned off rack protection](bug-shared-host-disables-rack-protection.md)
 - [`nodes retire` took readers from a shared import](bug-shared-import-loses-readers.md)
+- [A shared import got no new reader after `nodes remove`](bug-shared-import-loses-removed-reader.md)
 - [A small merge committed a history without rack protection](bug-small-merge-without-rack-protection.md)
 - [A small sort put both replicas into one rack](bug-small-sort-replicas-in-one-rack.md)
+- [An import omits a worker that is newer than a restored etcd snapshot (open)](bug-snapshot-omits-new-worker.md)
 - [A replica that a scrub had rewritten failed its next read](bug-stale-checksums-after-repair.md)
+- [A standby exited if it won an election while its credential files were being replaced](bug-standby-exits-during-credential-replacement.md)
 - [A worker with an import root on a dead disk could not start](bug-start-with-dead-root.md)
 - [Commands print another client's terminal escape codes](bug-terminal-escape-codes.md)
 - [A sort ran out of space on failure domains of unequal size](bug-unequal-domains-exceed-reservation.md)

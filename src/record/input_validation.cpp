@@ -33,6 +33,11 @@ std::string_view get_binary_hint(const InputLayout& layout) {
                            get_binary_hint(layout));
 }
 
+// A field that is zero in `head` may be binary, and contain a line feed later.
+bool has_only_text_fields(std::string_view head, std::size_t record_size) {
+  return head.find('\0') == std::string_view::npos && is_text_with_lines(head, record_size);
+}
+
 // Checks the first bytes of an input, and returns its line terminator, or nothing for binary records. `header_start`
 // and `head` are the first bytes of its header and of its records.
 std::string inspect_head(std::string_view name, const InputLayout& layout, std::string_view header_start,
@@ -53,7 +58,10 @@ std::string inspect_head(std::string_view name, const InputLayout& layout, std::
   // A single line shows its terminator only by the size that it lacks.
   if (terminator.empty()) terminator = head.size() + 2 == layout.record_size ? "\r\n" : "\n";
   const std::string_view whole_records = head.substr(0, round_down(head.size(), layout.record_size));
-  if (const auto index = find_unterminated_record(whole_records, 0, layout.record_size, terminator, is_text)) {
+  const bool has_short_lines = is_text && find_line_size(head).value_or(layout.record_size) < layout.record_size;
+  const bool checks_inner_breaks = has_short_lines || has_only_text_fields(head, layout.record_size);
+  if (const auto index =
+          find_unterminated_record(whole_records, 0, layout.record_size, terminator, checks_inner_breaks)) {
     throw_unterminated_record(name, layout, *index, head.substr(*index * layout.record_size));
   }
   return std::string(terminator);
@@ -73,11 +81,6 @@ std::string_view find_missing_terminator(std::string_view name, const InputLayou
     }
   }
   throw InvalidRecordError("{}: {}", name, describe_partial_record(size, layout.record_size, head, tail));
-}
-
-// A field that is zero in `head` may be binary, and contain a line feed later.
-bool has_only_text_fields(std::string_view head, std::size_t record_size) {
-  return head.find('\0') == std::string_view::npos && is_text_with_lines(head, record_size);
 }
 
 // Returns whether `head` could be the start of a line that is longer than it.

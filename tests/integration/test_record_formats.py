@@ -164,9 +164,11 @@ def test_text_with_the_binary_integer_10_is_accepted(cluster, layout, offset):
     assert_sorted(cluster, "sort-file", data, data, 100)
 
 
-def test_field_that_is_zero_at_first_may_contain_a_line_feed_later(cluster):
-    data = replace_lines(ZERO_LINES, {500: LINES[500][:10] + struct.pack(">I", 10) + LINES[500][14:]})
-    assert_sorted(cluster, "sort-file", data, data, 100)
+@pytest.mark.parametrize("index", [100, 500])
+def test_field_that_is_zero_at_first_may_contain_a_line_feed_later(cluster, index):
+    data = replace_lines(ZERO_LINES, {index: LINES[index][:10] + struct.pack(">I", 10) + LINES[index][14:]})
+    for command in COMMANDS:
+        assert_sorted(cluster, command, data, data, 100)
 
 
 @pytest.mark.xfail(strict=True, reason="beside low-values, a line feed could be a part of a binary field")

@@ -115,11 +115,11 @@ TEST_P(NamedConnectionTest, CallsWaitForTheRevocationsWhichApplyToOpenConnection
   set_revocations(*server, {{"a", kCreatedUnixMs}});
   server->wait_for_event_loop();
   // A revocation closes the connection, and the client may learn of that only in its next call.
-  EXPECT_THROW(call_reader_method(), Error);
+  EXPECT_THAT(call_reader_method, ThrowsMessage<Error>(testing::ContainsRegex("revoked|^peer ")));
   EXPECT_THAT(call_reader_method, ThrowsMessage<Error>(HasSubstr("has been revoked")));
   set_revocations(*server, {{kAllClientNames, kCreatedUnixMs}});
   server->wait_for_event_loop();
-  EXPECT_THROW(call_reader_method(), Error);
+  EXPECT_THAT(call_reader_method, ThrowsMessage<Error>(testing::ContainsRegex("revoked|^peer ")));
   EXPECT_THAT(call_reader_method, ThrowsMessage<Error>(HasSubstr("revoked by a restore")));
 }
 
