@@ -301,11 +301,13 @@ Each entry has one bug. [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md) has 
 - [A deadline did not preempt while its job waited for a name](bug-deadline-behind-writer.md)
 - [A default `put` kept one copy for good](bug-default-replicas-during-outage.md)
 - [A deeply dotted TOML key crashes a process](bug-dotted-toml-key.md)
+- [With a worker down, a replacement drops rack protection](bug-down-worker-drops-rack-protection.md)
 - [A dry run ignores a token's write prefix and priority](bug-dry-run-ignores-limits.md)
 - [A queued export undid a later export or unexport](bug-export-order.md)
 - [An import duplicates or omits files](bug-import-selects-wrong-files.md)
 - [Imported files did not follow their disks](bug-imports-on-reordered-disks.md)
 - [An interrupted unexport leaves its staging directory](bug-interrupted-removal.md)
+- [An isolated worker fails a shared import with parity](bug-isolated-worker-fails-import.md)
 - [A repair wrote key indexes to full disks](bug-key-index-on-full-disk.md)
 - [The rerun of a killed `catalog restore` was refused](bug-killed-restore-refused.md)
 - [A missed deadline fires no alert](bug-late-job-alert.md)
@@ -324,6 +326,7 @@ Each entry has one bug. [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md) has 
 - [A replaced machine displaces its live replacement](bug-replaced-machine-displaces-replacement.md)
 - [A rerun during the cleanup replaced an import by the remaining files](bug-rerun-during-input-removal.md)
 - [A repeated import of many files exits with 5 while a sort runs](bug-rerun-waits-for-memory.md)
+- [A reservation does not cover a lost failure domain](bug-reservation-ignores-domains.md)
 - [After a restore, import omits a newer worker that is down](bug-restore-forgets-newer-worker.md)
 - [A returning worker deletes a restored copy of an export (open)](bug-restored-export-copy-deleted.md)
 - [`nodes retire` lowers the protection of a mirrored import](bug-retire-drops-mirror.md)
@@ -339,10 +342,12 @@ Each entry has one bug. [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md) has 
 - [A small merge committed a history without rack protection](bug-small-merge-without-rack-protection.md)
 - [A small sort put both replicas into one rack](bug-small-sort-replicas-in-one-rack.md)
 - [An import omits a worker that is newer than a restored etcd snapshot (open)](bug-snapshot-omits-new-worker.md)
+- [A job that waits for space loses its precedence](bug-space-wait-loses-precedence.md)
 - [A replica that a scrub had rewritten failed its next read](bug-stale-checksums-after-repair.md)
 - [A standby exited if it won an election while its credential files were being replaced](bug-standby-exits-during-credential-replacement.md)
 - [A worker with an import root on a dead disk could not start](bug-start-with-dead-root.md)
 - [Commands print another client's terminal escape codes](bug-terminal-escape-codes.md)
 - [A sort ran out of space on failure domains of unequal size](bug-unequal-domains-exceed-reservation.md)
 - [A command that had taken effect exited with 1 if stdout was full](bug-unprintable-result.md)
+- [A rebuild from wrong parity deleted the intact originals](bug-unverified-rebuild-deletes-original.md)
 - [One worker that could not create threads failed every sort](bug-worker-without-threads.md)

@@ -137,3 +137,40 @@ def test_upload_cannot_take_the_space_for_a_second_loss(start_small_cluster, tmp
     wait_until(lambda: any(job["job_id"] == "upload" for job in cluster.run_json("jobs")["jobs"]), "it is submitted")
     cluster.throttle_workers("1GB/s")
     upload.wait(expected_exit_code=EXIT_REFUSED)
+
+
+@pytest.mark.xfail(strict=False, reason="a reservation counts lost workers and racks, but not failure domains")
+def test_admitted_sort_has_room_after_the_loss_of_a_failure_domain(start_small_cluster):
+    cluster = start_small_cluster(9)
+    cluster.stop()
+    for index in range(9):
+        cluster.configure("worker", index, failure_domain=f"host-{index // 3}")
+    cluster.start()
+    cluster.run("generate", "input", "--records", 12_000_000)
+    start_sort(cluster, "input", "output", "--replicas", 2, free_space_factor=1.02)
+    wait_for_passes(cluster, JOB_ID, 0)
+    for index in range(3):
+        cluster.kill("worker", index)
+    finish_sort(cluster, "output")
+
+
+@pytest.mark.xfail(strict=False, reason="later jobs overtake a job that waits for space, which then does not preempt")
+def test_urgent_sort_keeps_its_precedence_while_it_waits_for_space(start_small_cluster, tmp_path):
+    cluster = start_small_cluster(3)
+    cluster.run("generate", "input", "--records", 300_000)
+    set_free_space(cluster, 1.3 * get_reserved_bytes(cluster, "input", "output"))
+    (tmp_path / "feed").write_bytes(make_records(450_000))
+    cluster.stop()
+    cluster.throttle_workers("100kB/s")
+    cluster.start()
+
+    def is_running(job_id):
+        return any(job["job_id"] == job_id and job["state"] == "running" for job in cluster.run_json("jobs")["jobs"])
+
+    upload = cluster.spawn("put", "feed", tmp_path / "feed", "--job-id", "upload")
+    wait_until(lambda: is_running("upload"), "the upload runs")
+    cluster.run("sort", "input", "output", "--job-id", "urgent", "--priority", 5, "--deadline", "5s", "--detach")
+    cluster.run("verify", "input", "--detach")
+    cluster.run("cancel", "upload")
+    upload.wait(expected_exit_code=None)
+    wait_until(lambda: is_running("urgent"), "the urgent sort runs", timeout_seconds=15)

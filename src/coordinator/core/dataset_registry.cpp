@@ -214,7 +214,10 @@ void DatasetRegistry::stage_surplus_deletions() {
       surplus.remove_outdated_files(*dataset, membership_);
     }
     // A reader may use an earlier placement, and a repair may be about to list a surplus replica again.
-    const bool may_delete = !has_outdated_reader(dataset);
+    // A partition that was rebuilt from wrong parity has its only intact files among the surplus ones.
+    const bool may_delete =
+        !has_outdated_reader(dataset) &&
+        (surplus.is_empty() || std::ranges::none_of(dataset->get_manifest()->partitions(), &pb::Partition::is_corrupt));
     PendingConfirmation& pending = confirmations_[dataset_id];
     if (!may_delete) pending.deletable_files.clear();
     if (pending.confirmation && pending.confirmation->has_succeeded()) {
