@@ -304,6 +304,7 @@ Each entry has one bug. [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md) has 
 - [With a worker down, a replacement drops rack protection](bug-down-worker-drops-rack-protection.md)
 - [A dry run ignores a token's write prefix and priority](bug-dry-run-ignores-limits.md)
 - [A queued export undid a later export or unexport](bug-export-order.md)
+- [A file that was finished during a registration stayed](bug-file-after-registration.md)
 - [An import duplicates or omits files](bug-import-selects-wrong-files.md)
 - [Imported files did not follow their disks](bug-imports-on-reordered-disks.md)
 - [An interrupted unexport leaves its staging directory](bug-interrupted-removal.md)

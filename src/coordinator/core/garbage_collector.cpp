@@ -6,7 +6,7 @@ namespace pipesort::coordinator {
 namespace {
 
 // An inventory lacks the files that are still being written, so the newest tombstones are repeated to every worker.
-constexpr std::size_t kRepeatedTombstoneCount = 8;
+constexpr std::size_t kRepeatedTombstoneCount = 64;
 // Released tasks free their runs without a confirmation, and the next heartbeat reports the space.
 constexpr double kMinReclaimSeconds = 2.5;
 constexpr double kMaxReclaimSeconds = 60;
