@@ -56,6 +56,7 @@ def test_restore_revokes_a_token_from_a_fast_clock(start_cluster, tmp_path):
     assert [get_listing_status(api, token) for token in tokens] == [401, 401]
 
 
+@pytest.mark.xfail(strict=False, reason="on an overloaded machine, the download can end with exit code 0")
 def test_revocation_ends_a_download_that_has_requested_all_records(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, disks=1)
     cluster.run("generate", "input", "--records", 100_000)

@@ -4,6 +4,7 @@ import shutil
 from contextlib import ExitStack
 
 import pytest
+from harness.api import Api
 from harness.program import EXIT_REFUSED
 from harness.records import make_records
 from harness.small_disks import resize_disk, use_small_disks
@@ -102,13 +103,12 @@ def test_preempted_sort_keeps_its_space(start_small_cluster):
     assert "not enough disk space" in cluster.run("wait", "urgent", expected_exit_code=EXIT_REFUSED).stderr
 
 
-def test_sort_waits_for_the_reservation_of_an_upload(start_small_cluster, tmp_path):
+def test_sort_waits_for_the_reservation_of_an_upload(start_small_cluster):
     cluster = start_small_cluster(3)
     cluster.run("generate", "input", "--records", 300_000)
     set_free_space(cluster, 1.1 * get_reserved_bytes(cluster, "input", "output"))
-    (tmp_path / "feed").write_bytes(make_records(450_000))
-    cluster.throttle_workers("20kB/s")
-    upload = cluster.spawn("put", "feed", tmp_path / "feed", "--job-id", "upload")
+    # It writes nothing, because a sort is rightly refused once the files of the upload have taken the space.
+    Api(cluster).call("POST", "/v1/jobs", {"job_id": "upload", "put": {"name": "feed", "expected_bytes": 45_000_000}})
     wait_until(
         lambda: "upload" in [job["job_id"] for job in cluster.run_json("jobs")["jobs"] if job["state"] == "running"],
         "the upload runs",
@@ -119,7 +119,6 @@ def test_sort_waits_for_the_reservation_of_an_upload(start_small_cluster, tmp_pa
     assert cluster.run_json("status", JOB_ID)["state"] == "queued"
     cluster.run("cancel", "upload")
     finish_sort(cluster, "output")
-    upload.wait(expected_exit_code=None)
 
 
 @pytest.mark.xfail(strict=True, reason="a recovery round reserves space only for its own work")
