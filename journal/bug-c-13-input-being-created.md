@@ -11,12 +11,16 @@ this fix, by a model, showed that a key was still checked against an older gener
 
 **Attempt.** Ignoring validation errors while an input was pending also queued requests that no input makes valid, such
 as `--replicas 1000`. Their failure then refused the valid readers behind them, as another such check showed. It was
-reverted. A fix has to separate the checks that depend on the input from the others.
+reverted.
 
-**Open.** A key that fits only the awaited generation is rejected at submission, with exit code 2.
+**Second fix.** A request that is invalid for the existing generations is validated again, with an empty, unsorted
+dataset for each pending input. That has the record size of the other inputs, or the largest, unless all of its writers
+are merges in place, which keep the size.
 
-**Cost.** An invalid request whose input does not exist yet is reported only when its wait ends.
+**Cost.** An invalid request whose input does not exist yet, or may yet make it valid, is reported
+only when its wait ends.
 
 **Tests.** `test_name_order.py`: `test_jobs_wait_for_an_input_that_is_being_created`,
-and the expected failure `test_key_must_fit_only_the_awaited_generation`. `test_queued_job_interference.py`:
+`test_key_must_fit_only_the_awaited_generation`, `test_submission_is_rejected_only_for_what_no_queued_job_can_change`.
+`test_queued_job_interference.py`:
 `test_invalid_request_behind_a_writer_does_not_refuse_a_later_export`.

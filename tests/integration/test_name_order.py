@@ -192,7 +192,6 @@ def test_load_that_keeps_the_partition_bounds_is_no_merge(start_cluster):
     assert_refused(cluster, "merge", "earlier job load")
 
 
-@pytest.mark.xfail(strict=True, reason="a submission is validated against the existing generation of its input")
 def test_key_must_fit_only_the_awaited_generation(busy_cluster):
     submit_job(busy_cluster, "load", "generate", "feed", "--records", 10, "--record-size", 200, "--replace")
     submit_job(busy_cluster, "valid", "sort", "feed", "sorted", "--key", "150:10")
@@ -202,6 +201,31 @@ def test_key_must_fit_only_the_awaited_generation(busy_cluster):
     busy_cluster.run("wait", "invalid", expected_exit_code=EXIT_INVALID_INPUT)
 
 
+def test_submission_is_rejected_only_for_what_no_queued_job_can_change(busy_cluster):
+    busy_cluster.put_bytes("wide", EARLIER, "--record-size", 200, "--record-format", "binary")
+    submit_job(busy_cluster, "load", "generate", "feed", "--records", 10, "--record-size", 200, "--replace")
+    submit_job(busy_cluster, "order", "sort", "history", "history", "--replace")
+    valid_jobs = {
+        "verify": ["verify", "feed", "--key", "150:10"],
+        "sizes": ["sort", "wide", "feed", "merged"],
+        "bounds": ["sort", "wide", "aligned", "--partition-like", "history"],
+    }
+    submit_job(busy_cluster, "order-feed", "sort", "feed", "feed", "--replace", "--key", "150:10")
+    for job_id, arguments in valid_jobs.items():
+        submit_job(busy_cluster, job_id, *arguments)
+    for arguments in (
+        ["sort", "history", "other", "--key", "150:10"],
+        ["verify", "history", "--key", "150:10"],
+        ["sort", "history", "wide", "other"],
+        ["sort", "feed", "wide", "other", "--key", "250:10"],
+        ["sort", "feed", "other", "--key", "150:10", "--replicas", 1000],
+    ):
+        busy_cluster.run(*arguments, "--detach", expected_exit_code=EXIT_INVALID_INPUT)
+    end_blocking_job(busy_cluster)
+    for job_id in valid_jobs:
+        busy_cluster.run("wait", job_id)
+
+
 @pytest.mark.xfail(strict=True, reason="the coordinator does not see that both paths name one directory")
 def test_unexport_through_a_symbolic_link_waits_for_an_earlier_export(busy_cluster):
     link_export_directories(busy_cluster)
@@ -209,7 +233,6 @@ def test_unexport_through_a_symbolic_link_waits_for_an_earlier_export(busy_clust
     assert busy_cluster.run_json("unexport", "current/night", "--detach")["state"] == "queued"
 
 
-@pytest.mark.xfail(strict=True, reason="no job waits for an open stream, whose producer may be waiting for that job")
 def test_merge_reads_the_feed_of_a_put_with_an_open_stream(cluster):
     put_inputs(cluster)
     client = start_stream_put(cluster, "feed", "open-stream", "--replace")
@@ -217,3 +240,25 @@ def test_merge_reads_the_feed_of_a_put_with_an_open_stream(cluster):
     client.wait(stdin_bytes=LATER)
     cluster.run("wait", "after-stream")
     assert_same_records(cluster.get_bytes("history"), sort_records(HISTORY + LATER))
+
+
+def test_reader_of_a_cancelled_stream_is_refused(cluster):
+    put_inputs(cluster)
+    client = start_stream_put(cluster, "feed", "cancelled-stream", "--replace")
+    submit_job(cluster, "after-cancelled-stream", *MERGE)
+    cluster.run("cancel", "cancelled-stream")
+    client.wait(None)
+    assert_refused(cluster, "after-cancelled-stream", "input feed lacks the result of the earlier job cancelled-stream")
+
+
+def test_reader_is_refused_if_the_producer_of_the_stream_waits_for_it(start_cluster):
+    cluster = start_idle_cluster(start_cluster)
+    put_inputs(cluster)
+    client = start_stream_put(cluster, "feed", "stream", "--replace")
+    submit_job(cluster, "merge", *MERGE)
+    cluster.configure("coordinator", 0, no_progress_timeout="10s")
+    cluster.restart("coordinator", 0)
+    assert_refused(cluster, "merge", "earlier job stream, whose stream has stalled")
+    client.wait(stdin_bytes=LATER)
+    assert_same_records(cluster.get_bytes("feed"), LATER)
+    assert_same_records(cluster.get_bytes("history"), HISTORY)

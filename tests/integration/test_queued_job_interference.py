@@ -5,11 +5,13 @@ import signal
 import pytest
 
 from harness.busy_queue import end_blocking_job, start_blocking_job, start_idle_cluster
+from harness.cluster import is_stopped
 from harness.exports import list_export_directories, list_exported_files
 from harness.mounts import mount_bindfs, requires_fuse
 from harness.program import EXIT_INVALID_INPUT
 from harness.puts import wait_for_phase
 from harness.records import make_records
+from harness.waiting import wait_until
 
 
 @pytest.fixture
@@ -19,9 +21,10 @@ def cluster_with_excluded_export(start_cluster, tmp_path):
     cluster.put_bytes("data", make_records(100))
     (tmp_path / "backing").mkdir()
     with mount_bindfs(tmp_path / "backing", tmp_path / "root") as daemon:
-        cluster.configure("worker", 0, import_roots=[str(tmp_path / "root")])
+        cluster.configure("worker", 0, import_roots=[str(tmp_path / "root")], io_timeout="1h")
         cluster.restart("worker", 0)
         daemon.send_signal(signal.SIGSTOP)
+        wait_until(lambda: is_stopped(daemon.pid), "the FUSE daemon has stopped")
         cluster.run("import", "raw", "--glob", "night/*", "--detach")
         cluster.run("export", "data", "report", "--replace", "--job-id", "export", "--detach")
         yield cluster
@@ -35,7 +38,6 @@ def test_sort_runs_while_an_export_waits_for_a_hung_import(cluster_with_excluded
 
 
 @requires_fuse
-@pytest.mark.xfail(strict=True, reason="an excluded export loses its precedence while a later job has the main pool")
 def test_import_does_not_overtake_an_export_after_a_large_job_has(cluster_with_excluded_export):
     cluster = cluster_with_excluded_export
     start_blocking_job(cluster)

@@ -153,7 +153,6 @@ def test_admitted_sort_has_room_after_the_loss_of_a_failure_domain(start_small_c
     finish_sort(cluster, "output")
 
 
-@pytest.mark.xfail(strict=False, reason="later jobs overtake a job that waits for space, which then does not preempt")
 def test_urgent_sort_keeps_its_precedence_while_it_waits_for_space(start_small_cluster, tmp_path):
     cluster = start_small_cluster(3)
     cluster.run("generate", "input", "--records", 300_000)

@@ -205,7 +205,7 @@ void JobQueue::add_job(pb::JobRecord record) {
   record.mutable_status()->set_submitted_unix_ms(term.environment.get_unix_ms());
 
   std::unique_ptr<JobRunner> job = create_runner(std::move(record));
-  job->validate_request();
+  job->validate_request(list_writers());
   job->stage_record();
   term.catalog.commit();
   const std::string job_id = job->get_job_id();
@@ -232,6 +232,7 @@ std::map<std::uint64_t, pb::JobStatus> JobQueue::list_statuses() const {
 
 void JobQueue::handle_tick() {
   for (const auto& [job_id, job] : jobs_) job->handle_tick();
+  refuse_readers_of_stalled_streams();
   result_checker_.handle_tick();
   cluster_.network.handle_tick(/*has_job=*/!jobs_.empty());
   needs_scheduling_ = true;
@@ -251,6 +252,22 @@ void JobQueue::update_names() {
   for (JobRunner* job : list_by_sequence()) {
     job->update_names(writers);
     if (!job->is_finished()) writers.add_job(job->get_record());
+  }
+}
+
+void JobQueue::refuse_readers_of_stalled_streams() {
+  std::map<std::string, const JobRunner*> last_writers;
+  for (JobRunner* job : list_by_sequence()) {
+    const std::string output = get_request_names(job->get_request()).output;
+    for (const std::string& name : job->get_record().pending_names()) {
+      const JobRunner* writer = last_writers[name];
+      if (name == output || writer == nullptr || !writer->has_stalled_stream()) continue;
+      job->abort(RefusedError(
+          "input {} lacks the result of the earlier job {}, whose stream has stalled for no_progress_timeout={} s; if "
+          "that stream depends on this job, start the put after this job",
+          name, writer->get_job_id(), cluster_.term.options.no_progress_timeout_seconds));
+    }
+    if (!job->is_finished()) last_writers[output] = job;
   }
 }
 

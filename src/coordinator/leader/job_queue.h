@@ -65,6 +65,8 @@ class JobQueue {
   std::vector<JobRunner*> list_by_sequence() const;
   // Ends the waits for writers that have ended, and refuses the jobs that cannot take effect in their order.
   void update_names();
+  // The producer of a stream may be waiting for a job that waits for the stream's put.
+  void refuse_readers_of_stalled_streams();
 
   ClusterState& cluster_;
   ResultChecker result_checker_{cluster_};

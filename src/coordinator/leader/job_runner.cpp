@@ -10,6 +10,7 @@
 #include "coordinator/leader/failure_advice.h"
 #include "coordinator/leader/job_identity.h"
 #include "coordinator/leader/memory_demand.h"
+#include "coordinator/leader/pending_validation.h"
 #include "coordinator/sort/control/sort_job.h"
 #include "storage/files/manifest_layout.h"
 
@@ -108,7 +109,7 @@ void JobRunner::update_names(const NameWriters& earlier_writers) {
   run_guarded([&] {
     check_output_generation(cluster_.datasets, record_);
     check_input_generations(record_);
-    if (has_changed && !has_pending_names()) validate_request();
+    if (has_changed && !has_pending_names()) validate_request(earlier_writers);
   });
 }
 
@@ -123,10 +124,13 @@ std::unique_ptr<Job> JobRunner::make_job(pb::SortProgress progress) {
   return create_job(get_request(), *this);
 }
 
-void JobRunner::validate_request() {
+void JobRunner::validate_request(const NameWriters& earlier_writers) {
   if (!has_all_inputs(record_)) return;
   try {
     record_prediction(*make_job({}));
+  } catch (const InvalidInputError&) {
+    if (!has_pending_names() || !(get_request().has_sort() || get_request().has_verify())) throw;
+    return validate_pending_request(cluster_.datasets, get_workers(), earlier_writers, record_);
   } catch (const std::logic_error& error) {
     throw make_internal_error(error);
   }
@@ -166,7 +170,8 @@ std::optional<Error> JobRunner::run_guarded(const std::function<void()>& action)
 
 void JobRunner::start(bool may_wait_for_space, pb::SortProgress progress) {
   record_progress();
-  start_seconds_ = staged_seconds_ = get_seconds();
+  start_seconds_ = staged_seconds_ = allocation_seconds_ = get_seconds();
+  is_waiting_for_space_ = false;
   run_guarded([&] {
     check_output_generation(cluster_.datasets, record_);
     job_ = make_job(std::move(progress));
@@ -196,6 +201,7 @@ bool JobRunner::try_wait_for_space(bool may_wait_for_space) {
     if (!record_.status().counters().contains("space_wait"))
       add_event("space_wait", "other jobs have reserved the disk space");
     shortage_seconds_.reset();
+    is_waiting_for_space_ = true;
     return true;
   }
   if (!shortage_seconds_) shortage_seconds_ = get_seconds();
@@ -238,9 +244,16 @@ void JobRunner::set_budget(const pb::MemoryBudget& budget) {
     cluster_.utilization.start_job(record_.status(), get_seconds() - get_elapsed_seconds(), get_seconds());
 }
 
-void JobRunner::grant_budget(const pb::MemoryBudget& budget, bool may_wait_for_space) {
+void JobRunner::grant_budget(const pb::MemoryBudget& budget, bool may_wait_for_space,
+                             const SpaceLedger& claimed_space) {
   set_budget(budget);
-  if (!interrupted_phase_) return start(may_wait_for_space);
+  if (!interrupted_phase_) {
+    // Data is at risk until a repair has run.
+    if (!get_request().has_repair()) claimed_space_ = &claimed_space;
+    start(may_wait_for_space);
+    claimed_space_ = nullptr;
+    return;
+  }
   set_phase(*interrupted_phase_);
   interrupted_phase_.reset();
   for (auto& [task_id, definition] : std::exchange(deferred_tasks_, {})) add_task(std::move(definition));
@@ -338,7 +351,13 @@ void JobRunner::run_put_request(const std::function<void()>& action) {
 pb::PutAllocation JobRunner::allocate_put_files(const pb::PutAllocationRequest& request) {
   pb::PutAllocation allocation;
   run_put_request([&] { allocation = job_->allocate_put_files(request); });
+  if (!allocation.files().empty()) allocation_seconds_ = get_seconds();
   return allocation;
+}
+
+bool JobRunner::has_stalled_stream() const {
+  return is_running() && has_open_stream(record_) &&
+         get_seconds() - allocation_seconds_ > term_.options.no_progress_timeout_seconds;
 }
 
 void JobRunner::commit_put(const pb::PutCommitRequest& request) {
@@ -404,6 +423,8 @@ void JobRunner::reserve_space(const SpaceRequirement& requirement) {
   if (std::exchange(is_resumed_put_, false)) return cluster_.space.restore_reservation(get_job_id(), requirement);
   fits_alone_ = SpaceLedger(get_workers()).get_space_factor(get_job_id(), requirement) >= 1;
   exceeds_capacity_ = exceeds_disk_capacity(get_workers(), requirement);
+  required_space_ = requirement;
+  if (claimed_space_ != nullptr && fits_alone_) claimed_space_->check_space(get_job_id(), requirement);
   cluster_.space.reserve_space(get_job_id(), requirement);
   if (!get_request().has_sort()) return;
   record_.clear_reserved_space();

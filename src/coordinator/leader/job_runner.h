@@ -46,16 +46,24 @@ class JobRunner final : public ResumableJobContext {
   // Returns the result of choose_reserve_budget(), which is kept while `reserve_bytes` and the inputs stay the same.
   std::optional<std::size_t> get_reserve_demand(std::size_t reserve_bytes) const;
   // Starts or continues a job that is waiting for a budget. It gives the budget back if start() leaves it queued.
-  void grant_budget(const pb::MemoryBudget& budget, bool may_wait_for_space);
+  // A job that starts must also fit beside `claimed_space`, which jobs ahead of it are waiting for.
+  void grant_budget(const pb::MemoryBudget& budget, bool may_wait_for_space, const SpaceLedger& claimed_space);
+  // Whether the latest start has left the job queued because of the reservations or the claims of other jobs.
+  bool is_waiting_for_space() const { return is_waiting_for_space_; }
+  // What the job has last tried to reserve.
+  const SpaceRequirement& get_required_space() const { return required_space_; }
 
   // See apply_earlier_outcome().
   void stage_earlier_outcome(const pb::JobRecord& earlier);
   // See update_pending_names(). Refuses the job as soon as it cannot take effect in the order of submission.
   void update_names(const NameWriters& earlier_writers);
   bool has_pending_names() const { return !record_.pending_names().empty(); }
+  // Whether this is a put whose open stream has needed no new file for no_progress_timeout.
+  bool has_stalled_stream() const;
 
-  // Throws if the job's constructor does. Records the predicted time.
-  void validate_request();
+  // Throws if the job's constructor does, unless the results of `earlier_writers` may make the request valid. Records
+  // the predicted time.
+  void validate_request(const NameWriters& earlier_writers);
   void stage_record();
   // Stages the change from the previous leader's attempt, whose files are deleted, to a new output dataset ID.
   void stage_new_output_dataset();
@@ -181,6 +189,10 @@ class JobRunner final : public ResumableJobContext {
   std::optional<std::string> interrupted_phase_;
   // They start with the budget.
   std::map<TaskId, TaskDefinition> deferred_tasks_;
+  SpaceRequirement required_space_;
+  // Set during a start by grant_budget().
+  const SpaceLedger* claimed_space_ = nullptr;
+  bool is_waiting_for_space_ = false;
   // The latest reservation would have fitted without those of other jobs.
   bool fits_alone_ = false;
   // It would not fit on empty disks.
@@ -201,6 +213,7 @@ class JobRunner final : public ResumableJobContext {
   double staged_seconds_ = 0;
   double slowdown_check_seconds_ = 0;
   double progress_seconds_ = 0;
+  double allocation_seconds_ = 0;
   // The time that advance_progress() has counted.
   std::optional<double> active_seconds_;
   // Last, because its destructor may call this context.

@@ -49,10 +49,6 @@ bool would_miss_deadline(const pb::JobStatus& status) {
          (status.remaining_is_lower_bound() ? kUnknownWaitFraction : 1) * deadline_seconds;
 }
 
-bool is_waiting_for_reservations(const JobRunner& job) {
-  return !job.is_running() && job.get_record().status().counters().contains("space_wait");
-}
-
 QueueWait get_wait_after(const pb::JobStatus& status) {
   return {status.remaining_seconds(), status.remaining_is_lower_bound()};
 }
@@ -121,6 +117,13 @@ bool JobScheduler::is_eligible(const JobRunner& job) const {
   return !job.is_finished() && !is_waiting_for_earlier_job(job) && !is_excluded(job);
 }
 
+bool JobScheduler::is_overtaken(const JobRunner& job) const {
+  const JobRunner* const holder = find_main_holder();
+  // A repair is ahead of all jobs.
+  return holder != nullptr && !holder->get_request().has_repair() &&
+         holder->get_record().sequence() > job.get_record().sequence() && ranks_.at(holder) <= ranks_.at(&job);
+}
+
 void JobScheduler::record_exclusion(const JobRunner& job) {
   // Repairs exclude only each other, so they leave gaps.
   if (job.is_running() || job.is_finished() || job.get_request().has_repair() || is_waiting_for_earlier_job(job))
@@ -128,7 +131,8 @@ void JobScheduler::record_exclusion(const JobRunner& job) {
   const JobRunner* const holder = find_main_holder();
   const bool follows_holder =
       !is_main_blocked_ && holder != nullptr && are_exclusive(job.get_request(), holder->get_request());
-  if (!job.is_waiting_for_budget() || follows_holder || find_free_budget(job, job.get_reserve_demand(reserve_bytes_))) {
+  if (!job.is_waiting_for_budget() || follows_holder || is_overtaken(job) ||
+      find_free_budget(job, job.get_reserve_demand(reserve_bytes_))) {
     excluded_jobs_.push_back(&job);
   }
 }
@@ -180,7 +184,11 @@ bool JobScheduler::move_repair_to_reserve() {
 }
 
 bool JobScheduler::schedule_jobs() {
+  if (jobs_.empty()) return false;
   bool has_changed = false;
+  // Of the jobs that wait for space, and of those that have started in this call.
+  SpaceLedger claimed_space(jobs_.front()->get_workers());
+  bool has_space_waiter = false;
   for (JobRunner* job : jobs_) {
     if (!is_eligible(*job)) {
       record_exclusion(*job);
@@ -190,10 +198,16 @@ bool JobScheduler::schedule_jobs() {
       const std::optional<std::size_t> demand_bytes = job->get_reserve_demand(reserve_bytes_);
       const std::optional<pb::MemoryBudget> budget = find_free_budget(*job, demand_bytes);
       // The running jobs will release their reservations, which count what they have written a second time.
-      if (budget) job->grant_budget(*budget, std::ranges::any_of(jobs_, &JobRunner::is_running));
+      if (budget)
+        job->grant_budget(*budget, has_space_waiter || std::ranges::any_of(jobs_, &JobRunner::is_running),
+                          claimed_space);
+      has_space_waiter |= job->is_waiting_for_space();
+      if (job->is_waiting_for_space() || job->has_budget())
+        claimed_space.restore_reservation(job->get_job_id(), job->get_required_space());
       if (job->is_waiting_for_budget()) {
+        if (changes_exports(job->get_request()) && is_overtaken(*job)) record_exclusion(*job);
         // The space belongs to jobs without a budget, which may need one to end, or may never end.
-        if (is_waiting_for_reservations(*job) && std::ranges::none_of(jobs_, &JobRunner::has_budget) &&
+        if (job->is_waiting_for_space() && std::ranges::none_of(jobs_, &JobRunner::has_budget) &&
             std::ranges::any_of(jobs_, &JobRunner::is_running))
           continue;
         // A large job that finds the main pool free waits for the disk space or the memory of small jobs.
@@ -244,6 +258,16 @@ std::map<const JobRunner*, JobRunner*> JobScheduler::find_next_jobs() const {
   return next_jobs;
 }
 
+bool JobScheduler::lacks_space(const JobRunner& job) const {
+  // The space may be claimed by a job ahead of it.
+  const auto is_short_of_space = [](const JobRunner* other) {
+    return other->is_waiting_for_space() &&
+           other->get_space_ledger().get_space_factor(other->get_job_id(), other->get_required_space()) < 1;
+  };
+  return job.is_waiting_for_space() &&
+         std::any_of(jobs_.begin(), std::ranges::find(jobs_, &job) + 1, is_short_of_space);
+}
+
 bool JobScheduler::preempt_for_deadline() {
   if (std::ranges::any_of(jobs_, &JobRunner::is_suspending)) return false;
   std::map<const JobRunner*, JobRunner*> next_jobs;
@@ -254,7 +278,7 @@ bool JobScheduler::preempt_for_deadline() {
     if (next_jobs.empty()) return false;
     JobRunner* const victim = next_jobs.contains(job) ? choose_victim(*next_jobs.at(job)) : nullptr;
     // A preempted sort keeps its space.
-    if (victim == nullptr || is_waiting_for_reservations(*next_jobs.at(job))) continue;
+    if (victim == nullptr || lacks_space(*next_jobs.at(job))) continue;
     if (waits.empty()) waits = estimate_waits();
     if (!would_miss_deadline(job->get_status(waits.at(job)))) continue;
     next_jobs.at(job)->mark_urgent();

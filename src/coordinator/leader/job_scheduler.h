@@ -12,8 +12,8 @@ namespace pipesort::coordinator {
 //
 // A budget is granted on all workers at once, and a job that has one never waits for another, so there is no deadlock.
 // One job has the main pool. Small jobs and repair share the reserve, and take the main pool only if no large job waits
-// for it. A repair gives it back when one does. Within a pool, no job overtakes one that waits for memory or disk
-// space.
+// for it. A repair gives it back when one does. Within a pool, no job overtakes one that waits for memory, or takes
+// the disk space for which one waits.
 class JobScheduler {
  public:
   // `jobs` are the unfinished ones in order of submission. `reserve_bytes` is the reserve of each worker.
@@ -31,13 +31,18 @@ class JobScheduler {
   bool needs_main_pool(const JobRunner& job) const;
   bool is_excluded(const JobRunner& job) const;
   bool is_eligible(const JobRunner& job) const;
-  // Adds a job that is not eligible to excluded_jobs_, if only jobs that exclude it keep it from starting.
+  // Whether a job that is later than `job`, both in submission and in the order, has the main pool.
+  bool is_overtaken(const JobRunner& job) const;
+  // Adds a job that has not started to excluded_jobs_, if only jobs that exclude it or have overtaken it keep it from
+  // starting.
   void record_exclusion(const JobRunner& job);
   std::optional<pb::MemoryBudget> find_free_budget(const JobRunner& job, std::optional<std::size_t> demand_bytes) const;
   // Returns a job of lower rank without which `job` could run, or null.
   JobRunner* choose_victim(const JobRunner& job) const;
   // Returns for each job the one that needs a budget first: itself, or one for whose output it waits. It may have none.
   std::map<const JobRunner*, JobRunner*> find_next_jobs() const;
+  // Whether `job` would still lack disk space if it got a budget now.
+  bool lacks_space(const JobRunner& job) const;
   bool preempt_for_deadline();
   bool move_repair_to_reserve();
   bool is_large_job_waiting() const;

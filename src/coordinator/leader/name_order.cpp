@@ -19,14 +19,9 @@ bool is_in_place_sort(const pb::JobRequest& request) {
   return request.has_sort() && std::ranges::count(list_inputs(request.sort()), request.sort().output()) > 0;
 }
 
-bool is_pending_name(const pb::JobRecord& record, const std::string& name) {
-  return std::ranges::count(record.pending_names(), name) > 0;
-}
-
 bool is_awaited_writer(const pb::JobRecord& writer, const std::string& name, const RequestNames& names) {
-  const pb::JobRequest& request = writer.status().request();
-  return !request.has_put() ||
-         (is_input_name(names, name) && (request.put().expected_bytes() > 0 || writer.has_put_commit()));
+  return !writer.status().request().has_put() ||
+         (is_input_name(names, name) && !(name == names.output && has_open_stream(writer)));
 }
 
 // A merge into a history does not depend on the success of the merges before it.
@@ -64,6 +59,20 @@ const pb::JobRecord* NameWriters::find_required_job(const std::string& name, con
     if (is_required_writer(*entry->second, name, names)) return entry->second;
   }
   return nullptr;
+}
+
+bool NameWriters::may_change_record_size(const std::string& name) const {
+  const auto [begin, end] = records_.equal_range(name);
+  return !std::all_of(begin, end, [](const auto& entry) { return is_in_place_sort(entry.second->status().request()); });
+}
+
+bool has_open_stream(const pb::JobRecord& record) {
+  const pb::JobRequest& request = record.status().request();
+  return request.has_put() && request.put().expected_bytes() == 0 && !record.has_put_commit();
+}
+
+bool is_pending_name(const pb::JobRecord& record, const std::string& name) {
+  return std::ranges::count(record.pending_names(), name) > 0;
 }
 
 void bind_names(const DatasetRegistry& datasets, const NameWriters& earlier_writers, pb::JobRecord& record) {

@@ -22,14 +22,22 @@ class NameWriters {
   void add_job(const pb::JobRecord& record);
 
   // Returns a writer of `name` for which a later job with `names` waits, or null. A job waits for a put only to read
-  // its result, and never for an open stream, whose producer may be waiting for that job.
+  // its result. If it replaces `name` too, it does not wait for an open stream: the first of the two to publish
+  // refuses the other.
   const pb::JobRecord* find_awaited_job(const std::string& name, const RequestNames& names) const;
   // Like find_awaited_job(), but leaves out those that update `name` in place if the later job does too.
   const pb::JobRecord* find_required_job(const std::string& name, const RequestNames& names) const;
+  // Returns false if all writers of `name` update it in place.
+  bool may_change_record_size(const std::string& name) const;
 
  private:
   std::multimap<std::string, const pb::JobRecord*> records_;
 };
+
+// Whether `record` is that of a put whose input has an unknown size, and has not ended.
+bool has_open_stream(const pb::JobRecord& record);
+
+bool is_pending_name(const pb::JobRecord& record, const std::string& name);
 
 // Binds all names of a new `record`. Throws NotFoundError for an input that neither exists nor is pending.
 void bind_names(const DatasetRegistry& datasets, const NameWriters& earlier_writers, pb::JobRecord& record);

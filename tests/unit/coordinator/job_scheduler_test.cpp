@@ -117,6 +117,44 @@ TEST_F(JobSchedulerTest, JobWaitsForTheSpaceOfASortThatANewLeaderHasResumed) {
   expect_success("other");
 }
 
+// The job "urgent" fits only after the job "upload" has ended.
+class SpaceWaitTest : public JobSchedulerTest {
+ protected:
+  SpaceWaitTest() {
+    const std::uint64_t node_bytes =
+        get_leader().predict_sort(make_sort_request("", "input", "output").sort()).reserved_bytes_per_node();
+    for (std::size_t index = 0; index < kWorkerCount; ++index) {
+      set_available_bytes(index, node_bytes / cluster_.get_worker(index).disks.size() + 1);
+    }
+    cluster_.run_for(2);
+    pb::JobRequest request;
+    request.set_job_id("upload");
+    request.mutable_put()->set_name("feed");
+    request.mutable_put()->set_record_size(kRecordSize);
+    request.mutable_put()->set_expected_bytes(node_bytes / 2);
+    EXPECT_EQ(get_leader().submit_job(request).state(), pb::JobStatus::running);
+    EXPECT_EQ(get_counter(submit_sort("urgent", "input", 1, /*deadline_seconds=*/0.1), "space_wait"), 1);
+  }
+};
+
+TEST_F(SpaceWaitTest, LaterJobDoesNotTakeTheAwaitedSpace) {
+  const pb::JobStatus later = get_leader().submit_job(make_generate_request("later", 8, /*replica_count=*/1));
+  EXPECT_EQ(later.state(), pb::JobStatus::queued);
+  get_leader().cancel_job("upload");
+  expect_success("urgent");
+  expect_success(later.job_id());
+}
+
+TEST_F(SpaceWaitTest, DeadlinePreemptsALaterJobOnceTheSpaceIsFree) {
+  pb::JobRequest request;
+  request.set_job_id("later");
+  request.mutable_verify()->set_name("input");
+  ASSERT_EQ(get_leader().submit_job(request).state(), pb::JobStatus::running);
+  get_leader().cancel_job("upload");
+  expect_success("urgent");
+  expect_success("later", /*preemption_count=*/1);
+}
+
 TEST_F(JobSchedulerTest, WriterInheritsThePriorityOfAJobThatWaitsForItsOutput) {
   expect_success(submit_sort("history", "input").job_id());
   submit_sort("running", "input");
