@@ -16,6 +16,13 @@ from harness.waiting import wait_until
 
 MAX_CONNECTION_COUNT = 512
 MAX_HANDSHAKE_COUNT = 256
+GREETING_SIZE = 56
+GREETING = b"PSRT\x05".ljust(GREETING_SIZE, b"\0")
+
+
+def raise_descriptor_limit():
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 @pytest.mark.parametrize("header_name", ["Range", "rANGE"])
@@ -32,8 +39,7 @@ def test_long_range_header_is_ignored(start_cluster, header_name):
 
 
 def test_connections_without_a_token_yield_to_a_client(start_cluster):
-    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    raise_descriptor_limit()
     api = Api(start_cluster(nodes=1, disks=1))
     with ExitStack() as teardown:
         for _ in range(4 * MAX_CONNECTION_COUNT):
@@ -42,15 +48,22 @@ def test_connections_without_a_token_yield_to_a_client(start_cluster):
         assert api.request("GET", "/v1/nodes", timeout_seconds=30).status == 200
 
 
-@pytest.mark.xfail(strict=True, reason="idle connections hold all handshake slots until handshake_timeout")
-def test_idle_connections_to_a_worker_do_not_delay_a_download(start_cluster):
+@pytest.mark.parametrize("sent_size", [
+    0,
+    GREETING_SIZE - 1,
+    pytest.param(GREETING_SIZE, marks=pytest.mark.xfail(strict=True, reason="it equals the greeting of a slow worker")),
+])
+def test_idle_connections_to_a_worker_do_not_delay_a_download(start_cluster, sent_size):
+    raise_descriptor_limit()
     cluster = start_cluster(nodes=1, disks=1)
     cluster.run("generate", "input", "--records", 10)
     address = cluster.get_process("worker", 0)["address"].rsplit(":", 1)
     with ExitStack() as teardown:
-        for _ in range(3 * MAX_HANDSHAKE_COUNT):
-            teardown.enter_context(socket.create_connection(address))
-        cluster.run("get", "input", "-", timeout_seconds=5)
+        for _ in range(8 * MAX_HANDSHAKE_COUNT):
+            connection = teardown.enter_context(socket.create_connection(address))
+            connection.sendall(GREETING[:sent_size])
+        # Each of the eight groups of connections could stay until the handshake_timeout of 10 s.
+        cluster.run("get", "input", "-", timeout_seconds=20)
 
 
 def test_connection_with_a_wrong_token_is_audited(start_cluster):

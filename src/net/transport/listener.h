@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "net/transport/connection.h"
@@ -22,7 +23,13 @@ class Listener final : public ConnectionHandler, public std::enable_shared_from_
   void remove_service(Service service) { services_.erase(service); }
 
  private:
+  // A connection whose handshake has not started.
+  struct AcceptedSocket;
+
   void accept_connection();
+  void wait_for_greeting(asio::ip::tcp::socket socket);
+  void start_handshakes();
+  void warn_of_failure(const std::string& reason);
   void pause_accepting(std::chrono::milliseconds delay);
 
   // Events of the connections that are not yet authenticated.
@@ -35,6 +42,12 @@ class Listener final : public ConnectionHandler, public std::enable_shared_from_
   asio::ip::tcp::endpoint accepted_endpoint_;
   Timer pause_timer_;
   std::map<Service, ServiceCallback> services_;
+  const std::size_t max_silent_count_;
+  std::uint64_t accepted_count_ = 0;
+  // Those whose greeting has not arrived, by accepted_count_. They hold a descriptor, but no handshake slot.
+  std::map<std::uint64_t, std::shared_ptr<AcceptedSocket>> silent_sockets_;
+  // Those that wait for a handshake slot.
+  std::deque<std::shared_ptr<AcceptedSocket>> readable_sockets_;
   std::size_t handshake_count_ = 0;
   Clock::time_point next_warning_time_;
 };
