@@ -11,6 +11,8 @@ treats `--from=` as `--from`.
 **Fix.** The three kinds of file are read correctly, stdin is duplicated, and an empty value stays empty. A line with
 quotes, extra tabs, a trailing separator or invisible characters is refused, but only if it matches no record.
 
+`/dev/stdin` and `/dev/fd/0` were at first still opened again, and are now duplicated like `-`.
+
 Refusing all such lines was rejected, because fixed-width keys can contain quotes. Removing the quotes would be a guess.
 
 **Cost.** An absent key that really has such characters needs `--hex`.

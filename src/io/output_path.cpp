@@ -26,7 +26,7 @@ std::filesystem::path follow_links(const std::filesystem::path& link) {
   for (int count = 0; !find_own_descriptor(path); ++count) {
     const std::optional<std::filesystem::path> target = get_file_system().readlink(path);
     if (!target) break;
-    if (count == kMaxLinkCount) throw InvalidInputError("output {} is a cycle of symbolic links", link.string());
+    if (count == kMaxLinkCount) throw InvalidInputError("path {} is a cycle of symbolic links", link.string());
     path = path.parent_path() / *target;
   }
   return path;
@@ -44,6 +44,10 @@ FileDescriptor duplicate_inherited_descriptor(int descriptor, const std::filesys
 
 bool is_standard_output(const std::filesystem::path& path) {
   return path == "-" || (is_same_file(path, STDOUT_FILENO) && !is_same_file(path, "/dev/null"));
+}
+
+bool is_standard_input(const std::filesystem::path& path) {
+  return path == "-" || (!path.empty() && find_own_descriptor(follow_links(path)) == STDIN_FILENO);
 }
 
 OutputTarget resolve_output(const std::filesystem::path& path) {

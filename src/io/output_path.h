@@ -4,7 +4,7 @@
 
 #include "util/file_descriptor.h"
 
-// The output that a user names on a command line.
+// The files that a user names on a command line.
 namespace pipesort::io {
 
 struct OutputTarget {
@@ -20,6 +20,9 @@ bool is_standard_output(const std::filesystem::path& path);
 
 // Throws InvalidInputError if `path` is a directory, or a stream that cannot be opened.
 OutputTarget resolve_output(const std::filesystem::path& path);
+
+// Returns whether `path` is "-", or leads to descriptor 0, as /dev/stdin does. Opening it would lose the file offset.
+bool is_standard_input(const std::filesystem::path& path);
 
 // Gives the file `descriptor` the owner, group, mode and ACL of the file at `replaced_path`, if there is one. If this
 // process may not set that group, the file gets only the permissions that every user had. Throws IoError.

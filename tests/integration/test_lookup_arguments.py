@@ -38,7 +38,8 @@ def test_unmatched_key_with_stray_characters_is_refused(card_cluster):
         assert "line 2" in error and "4111" not in error
 
 
-def test_keys_are_read_from_the_inherited_stdin(card_cluster, tmp_path):
+@pytest.mark.parametrize("path", ["-", "/dev/stdin", "/dev/fd/0"])
+def test_keys_are_read_from_the_inherited_stdin(card_cluster, tmp_path, path):
     (tmp_path / "keys").write_text("41110001\n" + KEYS)
     sender, receiver = socket.socketpair()
     with sender:
@@ -46,7 +47,7 @@ def test_keys_are_read_from_the_inherited_stdin(card_cluster, tmp_path):
     with receiver, (tmp_path / "keys").open("rb", buffering=0) as file:
         file.readline()
         for stdin in (file, receiver):
-            assert card_cluster.spawn("get", "sorted", "-", "--keys-from", "-", stdin=stdin).wait().stdout == EXPECTED
+            assert card_cluster.spawn("get", "sorted", "-", "--keys-from", path, stdin=stdin).wait().stdout == EXPECTED
 
 
 def test_empty_option_value_stays_empty(card_cluster):

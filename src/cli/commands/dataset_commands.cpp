@@ -55,7 +55,8 @@ void add_lookup_options(Command command, client::KeyQuery& query) {
 
 std::string read_key_lines(const std::string& path) {
   try {
-    return path == "-" ? io::read_until_end(FileDescriptor(::dup(STDIN_FILENO)), "stdin") : io::read_small_file(path);
+    return io::is_standard_input(path) ? io::read_until_end(FileDescriptor(::dup(STDIN_FILENO)), "stdin")
+                                       : io::read_small_file(path);
   } catch (const IoError& error) {
     throw InvalidInputError("{}", error.what());
   }
