@@ -13,6 +13,11 @@ token's date, which comes from another clock.
 the client's uploads, and applies the token's limits to every request on a job. `get` and `put` report the leader's
 refusal.
 
+That left a `get` to succeed if its records had left the worker before the worker learned of the revocation. It showed
+once at a load of 130, and every time with a `get` that blocks on its output while the worker is paused. The leader
+refused the release of the lease, but `get` only logged that. It now releases the lease before it commits its output, and
+fails on a refusal.
+
 Once a name has been revoked or the catalog restored, a token that is presented more than 2 s before its date is revoked
 for good. A restore revokes every token that the backup lists, whatever its date.
 

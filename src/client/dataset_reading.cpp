@@ -14,11 +14,15 @@ constexpr double kRenewalsPerTtl = 4;
 Lease::Lease(ApiClient& api, const std::string& name, const std::stop_token& stop)
     : api_(api), stop_(stop), lease_(std::make_shared<pb::ReadLease>(api.acquire_lease(name, stop))) {}
 
-Lease::~Lease() {
+Lease::~Lease() { release(); }
+
+void Lease::release() const {
+  if (is_released_.exchange(true)) return;
   try {
     api_.release_lease(lease_->lease_id(), add_unreported_reads({}), stop_);
   } catch (const Error& error) {
     spdlog::warn("lease_not_released error={}", quote_log_value(error.what()));
+    record_refusal(error);
   }
 }
 
@@ -33,10 +37,14 @@ std::optional<pb::ReadLease> Lease::renew(const std::stop_token& stop, pb::Lease
     return answer;
   } catch (const Error& error) {
     if (!stop.stop_requested()) spdlog::warn("lease_not_renewed error={}", quote_log_value(error.what()));
-    const MutexLock lock(mutex_);
-    if (error.get_code() == ErrorCode::kRefused) refusal_ = error.what();
+    record_refusal(error);
     return std::nullopt;
   }
+}
+
+void Lease::record_refusal(const Error& error) const {
+  const MutexLock lock(mutex_);
+  if (error.get_code() == ErrorCode::kRefused) refusal_ = error.what();
 }
 
 void Lease::throw_if_refused() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
@@ -33,7 +34,9 @@ class Lease {
   // Returns the leader's answer, or nothing after a failure. That does not end the reading: once the lease has expired,
   // the workers may refuse the reads.
   std::optional<pb::ReadLease> renew(const std::stop_token& stop, pb::LeaseUpdate update = {}) const;
-  // Throws RefusedError if the leader has refused the token in a renewal.
+  // Does what the destructor would do, once.
+  void release() const;
+  // Throws RefusedError if the leader has refused the token in a renewal or the release.
   void throw_if_refused() const;
 
   // Adds to the totals that the next renewal or the release reports to the audit log. `local_user` may be empty.
@@ -53,10 +56,12 @@ class Lease {
   };
 
   pb::LeaseUpdate add_unreported_reads(pb::LeaseUpdate update) const;
+  void record_refusal(const Error& error) const;
 
   ApiClient& api_;
   const std::stop_token stop_;
   const std::shared_ptr<const pb::ReadLease> lease_;
+  mutable std::atomic<bool> is_released_ = false;
   mutable Mutex mutex_;
   mutable std::string refusal_ GUARDED_BY(mutex_);
   mutable std::map<std::string, UserReads> reads_by_user_ GUARDED_BY(mutex_);

@@ -290,6 +290,9 @@ record::Tally download_dataset(ApiClient& api, net::Transport& transport, const 
   } catch (const storage::RemoteReplicaError& error) {
     throw Error(ErrorCode::kFailed, "{}", error.what());
   }
+  // The records may have left the workers before these learned of a revocation.
+  dataset.get_sources()->lease->release();
+  dataset.get_sources()->lease->throw_if_refused();
   // The file may have been imported during the download.
   refuse_imported_output(api, options.output_path, stop);
   output.commit();

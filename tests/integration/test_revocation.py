@@ -1,6 +1,8 @@
 """A revoked or narrowed token keeps no access, wherever it is presented."""
 
 import hmac
+import os
+import select
 import time
 
 import pytest
@@ -11,6 +13,9 @@ from harness.clients import NamedClient
 from harness.program import EXIT_REFUSED, EXIT_UNAVAILABLE
 from harness.records import make_records
 from harness.waiting import wait_until
+
+# The capacity to which `get` enlarges its output pipe.
+PIPE_SIZE = 2**20
 
 
 def revoke_client(cluster, name):
@@ -56,7 +61,6 @@ def test_restore_revokes_a_token_from_a_fast_clock(start_cluster, tmp_path):
     assert [get_listing_status(api, token) for token in tokens] == [401, 401]
 
 
-@pytest.mark.xfail(strict=False, reason="on an overloaded machine, the download can end with exit code 0")
 def test_revocation_ends_a_download_that_has_requested_all_records(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, disks=1)
     cluster.run("generate", "input", "--records", 100_000)
@@ -66,6 +70,21 @@ def test_revocation_ends_a_download_that_has_requested_all_records(start_cluster
     download = NamedClient(cluster, "reader", "analyst").spawn("get", "input", "-")
     assert download.process.stdout.read(1)
     revoke_client(cluster, "analyst")
+    assert "revoked" in download.wait(expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_revocation_fails_a_download_whose_worker_has_not_learned_of_it(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.put_bytes("input", bytes(PIPE_SIZE), "--record-size", PIPE_SIZE, "--record-format", "binary")
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor, "rb") as reader, open(write_descriptor, "wb", buffering=0) as writer:
+        writer.write(bytes(4096))
+        download = NamedClient(cluster, "reader", "analyst").spawn("get", "input", "-", stdout=writer)
+        wait_until(lambda: not select.select([], [writer], [], 0)[1], "get has received the record, and fills the pipe")
+        writer.close()
+        cluster.pause("worker", 0)
+        revoke_client(cluster, "analyst")
+        reader.read()
     assert "revoked" in download.wait(expected_exit_code=EXIT_REFUSED).stderr
 
 
