@@ -19,6 +19,9 @@ testers, which are models, saw it again.
 The first version crashed a cancelled `put` in the chaos test. A repeated call ran after its `RpcClient` had been destroyed,
 whose destructor assumed that the event loop runs posted functions in order. It counts them instead.
 
+Above 64 GiB, the confirmation that precedes the encoding failed the job if a live worker had lost a first replica. It
+turns to the second too (`PutJobTest.LargePutWithParityUsesTheSecondReplicaOfAMissingFile`).
+
 **Cost.** `put --parity` sends and writes its records twice, as the default `put` does. A paused worker delays a `put` by 20 s
 instead of 10.
 

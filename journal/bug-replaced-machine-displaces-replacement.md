@@ -18,7 +18,13 @@ Records of earlier releases have no disk IDs, so a worker that is awaited under 
 **Failed attempt.** Refusing for as long as the connection is open made a crashed and restarted machine wait until it
 was declared lost. Seven simulation tests failed.
 
-**Cost.** A restart whose old connection is not reset waits for up to half of `failure_timeout`. A second machine still
-gets the name while the first is down, or if its very first registration precedes the first one's after a failover.
+**Cost.** A restart whose old connection is not reset waits for up to half of `failure_timeout`.
 
-**Test.** `test_replaced_machine_does_not_displace_its_replacement` in `test_worker_identity.py`.
+**Second fix.** A second machine still got the name while the first was down, and `import` then exited with 0 with
+1,000 of 2,000 records. Refusing it would block the documented replacement of a dead worker, and the leader cannot know
+which machine is the right one. So the machine gets the name, and the worker's record notes the change. Until
+`nodes undrain` confirms it, an `import` without an expected count fails, as it did while the worker was down. Empty
+disks at the same address count as the same machine. The cost is that one command after a replacement at another address.
+
+**Tests.** `test_replaced_machine_does_not_displace_its_replacement` and
+`test_import_needs_a_confirmation_after_another_machine_has_taken_a_name` in `test_worker_identity.py`.

@@ -1,4 +1,4 @@
-# An import omits a worker that is newer than a restored etcd snapshot (open)
+# An import omits a worker that is newer than a restored etcd snapshot
 
 ## Found by
 
@@ -16,8 +16,13 @@ adopt the names that the other workers have stored.
 
 ## Fix
 
-None was tried. It would change when the version advances, on which the detection of every snapshot depends.
+The commit of a new worker advances the version. The other workers get it with the list of names, and store both
+together.
+
+## Cost
+
+One more key in that commit. Such a snapshot now has all effects of a restored backup.
 
 ## Tests
 
-`test_snapshot_membership.py`: `test_import_needs_newer_worker`, whose case without a later job is an expected failure.
+`test_snapshot_membership.py`: `test_import_needs_newer_worker`, whose case without a later job fails without the fix.

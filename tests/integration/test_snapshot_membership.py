@@ -8,10 +8,8 @@ from harness.backups import copy_etcd_directory
 from harness.records import make_records
 from harness.waiting import wait_until
 
-UNDETECTED_SNAPSHOT = pytest.mark.xfail(strict=True, reason="a new worker does not advance the catalog's version")
 
-
-@pytest.mark.parametrize("has_later_job", [pytest.param(False, marks=UNDETECTED_SNAPSHOT), True])
+@pytest.mark.parametrize("has_later_job", [False, True])
 def test_import_needs_newer_worker(start_cluster, tmp_path, has_later_job):
     cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
     cluster.kill_workers_and_wait(1)

@@ -59,6 +59,46 @@ def test_replaced_machine_does_not_displace_its_replacement(start_cluster, share
         process.wait()
 
 
+@pytest.mark.parametrize("has_same_address", [False, True])
+def test_import_needs_a_confirmation_after_another_machine_has_taken_a_name(start_cluster, has_same_address):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
+    disk = cluster.list_disks(1)[0]
+    cluster.write_import_file(0, 0, "part-0", RECORDS)
+    arguments = ["import", "raw", "--glob", "part-*", "--replace"]
+
+    def remove_disk(name):
+        cluster.kill_workers_and_wait(1)
+        return shutil.move(disk.resolve(), cluster.directory / name)
+
+    def start_worker():
+        (disk / "import").mkdir(parents=True, exist_ok=True)
+        cluster.start_process("worker", 1)
+        wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker-1 is up")
+
+    # Empty disks at the same address need no confirmation.
+    old_disk = remove_disk("old-disk")
+    start_worker()
+    cluster.write_import_file(1, 0, "part-1", RECORDS)
+    assert int(cluster.run_json(*arguments)["record_count"]) == 2000
+
+    remove_disk("disk-with-input")
+    if has_same_address:
+        shutil.move(old_disk, disk.resolve())
+    else:
+        address = cluster.get_process("worker", 1)["address"]
+        cluster.configure("worker", 1, listen_address="127.0.0.2:" + address.rpartition(":")[2])
+    start_worker()
+    assert "nodes undrain worker-1" in cluster.run(*arguments, expected_exit_code=EXIT_FAILED).stderr
+    cluster.kill("coordinator", 0)
+    cluster.start_process("coordinator", 0)
+    wait_until(lambda: Api(cluster).get_role() == "leader", "the coordinator leads")
+    wait_until(lambda: all(node["state"] == "up" for node in cluster.list_nodes().values()), "the workers are up")
+    assert "nodes undrain worker-1" in cluster.run(*arguments, expected_exit_code=EXIT_FAILED).stderr
+    cluster.run(*arguments, "--expect-files", 1)
+    cluster.run("nodes", "undrain", "worker-1")
+    cluster.run(*arguments)
+
+
 def test_import_after_a_restore_needs_a_newer_worker_that_is_down(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, disks=1, failure_timeout="2s")
     cluster.put_bytes("earlier", RECORDS)

@@ -29,8 +29,22 @@ pb::WorkerRecord make_record(const WorkerInfo& worker, bool is_awaited) {
   }
   record.set_is_live(worker.is_live || is_awaited);
   record.set_is_draining(worker.is_draining);
+  record.set_displaced_address(worker.displaced_address);
   if (worker.slowness) *record.mutable_slowness() = *worker.slowness;
   return record;
+}
+
+bool has_common_disk(const WorkerInfo& worker, const pb::Registration& registration) {
+  return std::ranges::any_of(registration.disks(), [&](const pb::DiskStatus& disk) {
+    return disk.disk_id() != 0 && std::ranges::count(worker.disks, disk.disk_id(), &pb::DiskStatus::disk_id) > 0;
+  });
+}
+
+// Disks that have never seen a leader, at the worker's address, are the new disks of the same machine.
+bool is_other_machine(const WorkerInfo& worker, const pb::Registration& registration) {
+  return std::ranges::any_of(worker.disks, &pb::DiskStatus::disk_id) && !has_common_disk(worker, registration) &&
+         registration.incarnation() != worker.incarnation &&
+         (registration.address() != worker.address || !registration.known_leaders().empty());
 }
 
 }  // namespace
@@ -45,6 +59,7 @@ Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& rec
     worker.failure_domain = record.failure_domain();
     worker.rack = record.rack();
     worker.is_draining = record.is_draining();
+    worker.displaced_address = record.displaced_address();
     if (record.has_slowness()) worker.slowness = record.slowness();
     for (const std::string& directory : record.disk_directories()) worker.disks.emplace_back().set_directory(directory);
     for (int index = 0; index < std::min(record.disk_ids_size(), record.disk_directories_size()); ++index) {
@@ -90,6 +105,12 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   WorkerInfo& worker = workers_[name];
   workers_by_connection_[connection] = &worker;
   const std::string previous_record = make_record(worker, awaited_names_.erase(name) > 0).SerializeAsString();
+  if (is_other_machine(worker, registration)) {
+    worker.displaced_address = worker.address;
+    term_.record_event("", "worker_displaced",
+                       fmt::format("worker {} at address={} has none of the disks that it had at address={}", name,
+                                   registration.address(), worker.address));
+  }
   worker.name = name;
   worker.address = registration.address();
   worker.host = registration.host();
@@ -117,12 +138,9 @@ void Membership::check_name_conflict(const pb::Registration& registration) {
                        registration.address(), format_id(registration.incarnation()));
   }
   const WorkerInfo& connected = workers_.at(name);
-  const bool shares_disk = std::ranges::any_of(registration.disks(), [&](const pb::DiskStatus& disk) {
-    return disk.disk_id() != 0 && std::ranges::count(connected.disks, disk.disk_id(), &pb::DiskStatus::disk_id) > 0;
-  });
   // The records of releases up to 0.4.1 have no disk IDs.
   const bool has_unknown_disks = is_awaited(name) && std::ranges::none_of(connected.disks, &pb::DiskStatus::disk_id);
-  if (shares_disk || has_unknown_disks || registration.address() == connected.address) {
+  if (has_common_disk(connected, registration) || has_unknown_disks || registration.address() == connected.address) {
     Session& session = sessions_.at(name);
     const bool is_silent = term_.get_seconds() - session.received_seconds >= get_timeout_seconds(session) / 2;
     if (!is_connected(name) || is_silent || registration.incarnation() == connected.incarnation) return;
@@ -374,6 +392,7 @@ void Membership::set_slowness(const std::string& name, const std::optional<pb::S
 
 void Membership::set_draining(const std::string& name, bool is_draining) {
   get_worker(name).is_draining = is_draining;
+  if (!is_draining) get_worker(name).displaced_address.clear();
   mark_changed(name);
 }
 

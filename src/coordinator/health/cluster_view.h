@@ -50,6 +50,8 @@ struct WorkerInfo {
   // On the job clock. Zero if this leader has not declared the worker lost.
   double lost_seconds = 0;
   bool is_draining = false;
+  // See WorkerRecord.
+  std::string displaced_address;
   // Files of published datasets whose replica on this worker is missing or corrupt.
   std::set<std::uint64_t> bad_file_ids;
   // Why those of them that are imported could not be read, once the worker has checked them.

@@ -90,7 +90,7 @@ class ImportJob final : public Job {
       return list_input();
     }
     require_import_answers(outcomes);
-    require_complete_roots(request_, outcomes);
+    require_complete_roots(request_, context_.get_workers(), outcomes);
     changing_export_ids_.merge(context_.list_changing_export_ids());
     changing_file_ = find_file_of_exports(outcomes, changing_export_ids_, removed_part_ids_);
     listing_seconds_ = context_.get_seconds();

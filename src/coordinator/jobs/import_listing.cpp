@@ -55,9 +55,16 @@ void require_import_answers(const TaskOutcomes& outcomes) {
   }
 }
 
-void require_complete_roots(const pb::ImportRequest& request, const TaskOutcomes& outcomes) {
+void require_complete_roots(const pb::ImportRequest& request, const WorkerMap& workers, const TaskOutcomes& outcomes) {
   if (has_expected_count(request) || request.mode() == pb::ImportRequest::shared) return;
   for (const auto& [worker, outcome] : outcomes) {
+    if (const std::string& address = workers.at(worker).displaced_address; !address.empty()) {
+      throw Error(ErrorCode::kFailed,
+                  "worker {0} has taken its name from the machine at address={1}, whose files import would omit; if "
+                  "that machine has no input, run 'pipesort nodes undrain {0}', or pass --expect-files or "
+                  "--expect-records",
+                  worker, address);
+    }
     const auto& failures = outcome.report.dataset_result().import_root_failures();
     if (failures.empty()) continue;
     throw Error(ErrorCode::kFailed, "{}; mount it, or pass --expect-files or --expect-records",

@@ -15,8 +15,9 @@ TaskSpecs plan_import_listing(const pb::ImportRequest& request, const WorkerMap&
 // Throws Error unless all tasks have succeeded.
 void require_import_answers(const TaskOutcomes& outcomes);
 
-// Throws Error if a root may lack the files of a failed disk, and nothing else would show that.
-void require_complete_roots(const pb::ImportRequest& request, const TaskOutcomes& outcomes);
+// Throws Error if a root may lack the files of a failed disk or of a displaced machine, and nothing else would show
+// that.
+void require_complete_roots(const pb::ImportRequest& request, const WorkerMap& workers, const TaskOutcomes& outcomes);
 
 // Returns a value that changes if a file of the list task's result is added, removed or written. It is 0 for no files.
 std::uint64_t compute_listing_fingerprint(const pb::DatasetTaskResult& result);

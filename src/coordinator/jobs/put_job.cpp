@@ -282,6 +282,9 @@ class PutJob final : public Job {
         plan_confirmations(manifest, context_.get_workers(), /*scrub=*/false),
         [this, manifest](const TaskOutcomes& outcomes) {
           if (const std::vector<ReplicaFailure> failures = list_replica_failures(outcomes); !failures.empty()) {
+            std::vector<std::uint64_t> file_ids;
+            std::ranges::transform(failures, std::back_inserter(file_ids), &ReplicaFailure::file_id);
+            if (drop_first_replicas(file_ids)) return start_encoding();
             throw Error(ErrorCode::kFailed,
                         "put has committed file_count={} files that are missing or differ, among them on {}",
                         failures.size(), failures.front().message);

@@ -91,10 +91,11 @@ struct Coordinator::State {
     }
   }
 
-  // A new leader must await every worker that a client can have seen.
+  // A new leader must await every worker that a client can have seen, and must recognize a snapshot that lacks one.
   void commit_new_workers(const pb::Registration& registration, std::size_t previous_worker_count) {
     if (cluster.clients.is_catalog_restored()) cluster.membership.adopt_workers(registration.worker_names());
     if (cluster.membership.get_workers().size() == previous_worker_count) return;
+    cluster.membership.stage_catalog_version();
     cluster.membership.stage_changed_records();
     term.catalog.commit();
   }

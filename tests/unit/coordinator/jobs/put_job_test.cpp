@@ -90,6 +90,32 @@ TEST_F(PutJobTest, RepeatedCommitRestoresReplicaThatTheClientDropped) {
   EXPECT_EQ(context_.executed_task_counts[pb::DatasetTaskSpec::kCopy], 1);
 }
 
+TEST_F(PutJobTest, LargePutWithParityUsesTheSecondReplicaOfAMissingFile) {
+  constexpr int kFileCount = 70;
+  constexpr std::uint64_t kFileRecordCount = kGiB / 100;
+  for (auto& [name, worker] : context_.workers) worker.hardware.set_memory_bytes(16 * kGiB);
+  pb::JobRequest request;
+  request.mutable_put()->set_parity(true);
+  job_ = create_job(request, context_);
+  job_->start();
+  pb::PutAllocationRequest allocation_request;
+  allocation_request.mutable_record_counts()->Resize(kFileCount, kFileRecordCount);
+  pb::PutCommitRequest commit;
+  *commit.mutable_files() = job_->allocate_put_files(allocation_request).files();
+  commit.mutable_tally()->set_record_count(kFileCount * kFileRecordCount);
+  for (const pb::DataFile& file : commit.files()) {
+    for (const pb::Replica& replica : file.replicas()) context_.stored_replicas.emplace(replica.worker(), file.id());
+  }
+  context_.stored_replicas.erase({commit.files(3).replicas(0).worker(), commit.files(3).id()});
+  bool is_encoding = false;
+  context_.answer_task = [&](const std::string&, const pb::DatasetTaskSpec& spec, pb::TaskReport&) {
+    is_encoding = spec.has_open_parity();
+  };
+  job_->commit_put(commit);
+  while (!is_encoding && context_.get_pending_task_count() > 0) context_.run_next_task();
+  EXPECT_TRUE(is_encoding);
+}
+
 TEST_F(PutJobTest, FailsOnlyWhenKeepAlivesStop) {
   const double timeout_seconds = context_.get_options().lease_ttl_seconds;
   context_.seconds = timeout_seconds - 1;
