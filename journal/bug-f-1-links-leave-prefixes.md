@@ -20,10 +20,17 @@ so that a backup cannot hard-link their targets.
 
 ## Cost
 
-A link that an operator has made on purpose needs a prefix for its target. The checks use paths, so by reading, a local
-user who exchanges a directory for a link between a check and the next system call is not stopped. Ending that needs
-`openat2` for every call below a root, which was not tried.
+A link that an operator has made on purpose needs a prefix for its target. An import needs `/proc`.
+
+## A link that is swapped in after the check
+
+An import resolved a path and then opened it, so a link that appeared in between registered another team's inode under a
+permitted path. The path now comes from the open descriptor, and the roots and prefixes apply to that.
+
+An export checks its directory once for each step, and then uses paths. By reading, a local user who exchanges the
+directory for a link during a step is not stopped. Ending that needs every call of an export to be relative to a
+descriptor, which was not tried.
 
 ## Tests
 
-`test_token_links.py`.
+`test_token_links.py`, and `FileStoreTest.ImportHasThePathOfTheFileThatWasOpened`.

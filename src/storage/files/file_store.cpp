@@ -12,14 +12,25 @@ namespace fs = std::filesystem;
 
 namespace {
 
-fs::path resolve_import_path(const fs::path& path, const std::vector<fs::path>& roots) {
-  fs::path resolved_path = io::resolve_path(path);
+void require_import_root(const fs::path& path, const fs::path& resolved_path, const std::vector<fs::path>& roots) {
   const auto contains_path = [&](const fs::path& root) { return is_within_directory(resolved_path, root); };
   if (std::ranges::none_of(roots, contains_path)) {
     throw InvalidInputError("{} resolves to {}, which is not below an import root", path.string(),
                             resolved_path.string());
   }
+}
+
+fs::path resolve_import_path(const fs::path& path, const std::vector<fs::path>& roots) {
+  fs::path resolved_path = io::resolve_path(path);
+  require_import_root(path, resolved_path, roots);
   return resolved_path;
+}
+
+// This differs from the path that was opened if a symbolic link had replaced a part of that.
+fs::path read_descriptor_path(const io::File& file) {
+  std::optional<fs::path> path = io::get_file_system().readlink(fmt::format("/proc/self/fd/{}", file.get_descriptor()));
+  if (!path) io::throw_errno("resolve", file.get_path());
+  return std::move(*path);
 }
 
 }  // namespace
@@ -117,8 +128,10 @@ pb::Replica FileStore::describe_imported_file(const fs::path& path, std::uint64_
   io::FileStatus status;
   try {
     std::tie(resolved_path, status) = import_calls_.run(path, [path, roots = import_calls_.share_roots()] {
-      const fs::path resolved = resolve_import_path(path, *roots);
-      return std::pair(resolved, io::File::open_for_reading(resolved)->get_status());
+      const std::shared_ptr<io::File> file = io::File::open_for_reading(resolve_import_path(path, *roots));
+      const fs::path resolved = read_descriptor_path(*file);
+      require_import_root(path, resolved, *roots);
+      return std::pair(resolved, file->get_status());
     });
   } catch (const IoError& error) {
     throw InvalidInputError("{}", error.what());

@@ -302,6 +302,35 @@ TEST_F(FileStoreTest, ImportsStayBelowTheImportRoots) {
   EXPECT_THAT([&] { read_file(*node, file); }, ThrowsMessage<BadReplicaError>(HasSubstr("not below an import root")));
 }
 
+// Replaces the file at `link_path` by a symbolic link just before it is opened.
+class LinkSwapHook final : public io::FileSystem {
+ public:
+  LinkSwapHook(fs::path link_path, fs::path target) : link_path_(std::move(link_path)), target_(std::move(target)) {}
+
+  FileDescriptor open(const Path& path, int flags, mode_t mode) override {
+    if (path == link_path_) {
+      fs::remove(path);
+      fs::create_symlink(target_, path);
+    }
+    return FileSystem::open(path, flags, mode);
+  }
+
+ private:
+  const fs::path link_path_;
+  const fs::path target_;
+};
+
+TEST_F(FileStoreTest, ImportHasThePathOfTheFileThatWasOpened) {
+  const fs::path other_path = node->root / "import" / "other";
+  io::write_file_atomically(other_path, records);
+  io::write_file_atomically(import_path, records);
+  LinkSwapHook hook(import_path, other_path);
+  const io::ScopedFileSystem scope(hook);
+  EXPECT_EQ(node->store.describe_imported_file(import_path, 0).imported().path(), other_path);
+  // Its threads must end before the hook does.
+  node.reset();
+}
+
 TEST_F(FileStoreTest, PartialRecordErrorNamesThePathAndTheCause) {
   io::write_file_atomically(import_path, std::string(300, 'x') + "\n");
   EXPECT_THAT([&] { record::inspect_input_file(import_path, 301, {100}); },
