@@ -12,3 +12,5 @@ either, the status is 503.
 **Cost.** Without a quorum of etcd, only the cluster's token gets metrics. `PipesortNoLeader` fires on their absence.
 
 **Test.** `test_standby_without_a_leader_refuses_its_metrics_to_a_revoked_token` in `test_revocation.py`.
+`test_monitor_sees_a_slow_catalog_and_no_leader_without_a_quorum` shows that a monitor's scrapes still give the inputs on
+which `test_alerts.py` sees `PipesortSlowCatalog` and `PipesortNoLeader` fire.

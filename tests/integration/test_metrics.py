@@ -2,11 +2,15 @@
 
 import json
 import re
+import time
 from pathlib import Path
 
 from harness.api import Api
+from harness.clients import NamedClient
 from harness.program import REPOSITORY
 from harness.waiting import wait_until
+
+COMMIT_BUCKET = 'pipesort_catalog_commit_seconds_bucket{le="%s"}'
 
 
 def find_metric_names(text):
@@ -42,6 +46,26 @@ def test_metrics_report_a_deadline_at_risk_a_lost_worker_and_a_degraded_dataset(
 
     cluster.run("cancel", "late")
     assert risk_series not in api.get_metrics()
+
+
+def test_monitor_sees_a_slow_catalog_and_no_leader_without_a_quorum(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    api = Api(cluster)
+    api.token = NamedClient(cluster, "monitor", "prometheus").token
+
+    def has_slow_commit():
+        cluster.pause("etcd", 0)
+        revocation = cluster.spawn("credentials", "token", "revoke", "--name", "other")
+        time.sleep(1.5)
+        cluster.resume("etcd", 0)
+        revocation.wait()
+        metrics = api.get_metrics()
+        return metrics[COMMIT_BUCKET % "1"] < metrics[COMMIT_BUCKET % "+Inf"]
+
+    wait_until(has_slow_commit, "a commit has waited for etcd for over a second")
+    cluster.kill("etcd", 0)
+    # A failed scrape ends the series, so PipesortNoLeader fires on its absence.
+    wait_until(lambda: api.request("GET", "/metrics").status == 503, "pipesort_leader is no longer served")
 
 
 def test_each_log_line_is_a_json_event_without_the_token(cluster):
