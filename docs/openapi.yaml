@@ -873,6 +873,7 @@ components:
       properties:
         assigned_worker: {type: string, description: "The worker of a partition without files."}
         is_corrupt: {type: boolean}
+        has_wrong_parity: {type: boolean, description: "Unverified parity cannot give its files."}
         key_indexes: {type: array, items: {$ref: "#/components/schemas/KeyIndex"}}
         files:
           type: array
