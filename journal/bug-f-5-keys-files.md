@@ -11,7 +11,9 @@ treats `--from=` as `--from`.
 **Fix.** The three kinds of file are read correctly, stdin is duplicated, and an empty value stays empty. A line with
 quotes, extra tabs, a trailing separator or invisible characters is refused, but only if it matches no record.
 
-`/dev/stdin` and `/dev/fd/0` were at first still opened again, and are now duplicated like `-`.
+`/dev/stdin` and `/dev/fd/0` were at first still opened again, and are now duplicated like `-`. A CSV file for a key of
+several fields still matched nothing, so a line without tabs that has a comma or semicolon before anything but a blank is
+refused in the same way. A number that a spreadsheet has respelled, such as `4.1E+07`, is just another key of a text field.
 
 Refusing all such lines was rejected, because fixed-width keys can contain quotes. Removing the quotes would be a guess.
 

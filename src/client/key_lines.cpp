@@ -32,6 +32,13 @@ std::string convert_utf16(std::string_view bytes) {
   return {text.data(), text_end};
 }
 
+// A separator that is followed by a blank is more likely a part of a name.
+bool has_column_separator(std::string_view line) {
+  return std::ranges::adjacent_find(line, [](char byte, char next_byte) {
+           return (byte == ',' || byte == ';') && next_byte != ' ';
+         }) != line.end();
+}
+
 }  // namespace
 
 std::vector<KeyLine> split_key_lines(std::string_view bytes) {
@@ -57,6 +64,7 @@ std::optional<std::string_view> find_stray_characters(std::string_view line, int
   if (std::ranges::count(line, '\t') >= field_count) return "more tab-separated values than the key has fields";
   if (line.starts_with('"') || line.ends_with('"')) return "quotation marks";
   if (line.ends_with(',') || line.ends_with(';')) return "a trailing column separator";
+  if (field_count > 1 && !contains("\t") && has_column_separator(line)) return "a comma or semicolon in place of a tab";
   if (contains(kByteOrderMark) || contains("\u00A0") || contains("\u200B")) return "an invisible Unicode character";
   if (std::ranges::any_of(line, [](unsigned char byte) { return byte < ' ' && byte != '\t'; })) {
     return "a control character, as from UTF-16 without a byte order mark";

@@ -38,6 +38,15 @@ def test_unmatched_key_with_stray_characters_is_refused(card_cluster):
         assert "line 2" in error and "4111" not in error
 
 
+def test_unmatched_key_whose_fields_have_another_separator_is_refused(cluster):
+    cluster.put_bytes("input", b"a       1 a,b     2 ", "--record-size", 10)
+    cluster.run("sort", "input", "sorted", "--key", "0:8", "--key", "8:2")
+    arguments = ["get", "sorted", "-", "--keys-from", "-"]
+    for line in (b"a,1", b"a;1"):
+        assert "of a tab" in cluster.run(*arguments, stdin_bytes=line, expected_exit_code=EXIT_INVALID_INPUT).stderr
+    assert cluster.run(*arguments, stdin_bytes=b"a,b\nDoe, J\nx,y\t1\n").stdout == b"a,b     2 "
+
+
 @pytest.mark.parametrize("path", ["-", "/dev/stdin", "/dev/fd/0"])
 def test_keys_are_read_from_the_inherited_stdin(card_cluster, tmp_path, path):
     (tmp_path / "keys").write_text("41110001\n" + KEYS)
