@@ -121,7 +121,6 @@ def test_sort_waits_for_the_reservation_of_an_upload(start_small_cluster):
     finish_sort(cluster, "output")
 
 
-@pytest.mark.xfail(strict=True, reason="a recovery round reserves space only for its own work")
 def test_upload_cannot_take_the_space_for_a_second_loss(start_small_cluster, tmp_path):
     cluster = start_small_cluster(5)
     cluster.run("generate", "history", "--records", 1_000_000, "--parity")

@@ -76,8 +76,9 @@ class JobContext {
   virtual std::uint64_t get_output_dataset_id() const = 0;
 
   virtual const SpaceLedger& get_space_ledger() const = 0;
-  // Replaces the job's reservation. Throws InsufficientSpaceError, which lists each short disk. If start() throws that
-  // while space is being reclaimed, the job is constructed and started again later, so reserve before starting tasks.
+  // Replaces the job's reservation, but never lowers that of a sort. Throws InsufficientSpaceError, which lists each
+  // short disk. If start() throws that while space is being reclaimed, the job is constructed and started again later,
+  // so reserve before starting tasks.
   virtual void reserve_space(const SpaceRequirement& requirement) = 0;
 
   // Runs `spec` on the current incarnation of `worker`, and fills in its task_id and job_id. Delivery survives

@@ -114,6 +114,17 @@ void SpaceLedger::reserve_space(const std::string& job_id, const SpaceRequiremen
   reservations_[job_id] = requirement;
 }
 
+const SpaceRequirement& SpaceLedger::raise_reservation(const std::string& job_id, const SpaceRequirement& requirement) {
+  check_space(job_id, requirement);
+  SpaceRequirement& reservation = reservations_[job_id];
+  for (const auto& [worker, required_bytes] : requirement) {
+    std::vector<std::uint64_t>& bytes = reservation[worker];
+    bytes.resize(std::max(bytes.size(), required_bytes.size()));
+    std::ranges::transform(required_bytes, bytes, bytes.begin(), std::ranges::max);
+  }
+  return reservation;
+}
+
 std::uint64_t SpaceLedger::sum_other_reservations(const std::string& job_id) const {
   std::uint64_t byte_count = 0;
   for (const auto& [other_job_id, reservation] : reservations_) {

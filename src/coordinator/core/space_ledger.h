@@ -22,6 +22,8 @@ class SpaceLedger {
   void check_space(const std::string& job_id, const SpaceRequirement& requirement) const;
   // Replaces the job's reservation. Throws like check_space().
   void reserve_space(const std::string& job_id, const SpaceRequirement& requirement);
+  // Raises the job's reservation to at least `requirement` on each disk, and returns it. Throws like check_space().
+  const SpaceRequirement& raise_reservation(const std::string& job_id, const SpaceRequirement& requirement);
   // Reserves without a check, for a job that an earlier leader has admitted and whose files already occupy space.
   void restore_reservation(const std::string& job_id, const SpaceRequirement& requirement) {
     reservations_[job_id] = requirement;

@@ -425,10 +425,9 @@ void JobRunner::reserve_space(const SpaceRequirement& requirement) {
   exceeds_capacity_ = exceeds_disk_capacity(get_workers(), requirement);
   required_space_ = requirement;
   if (claimed_space_ != nullptr && fits_alone_) claimed_space_->check_space(get_job_id(), requirement);
-  cluster_.space.reserve_space(get_job_id(), requirement);
-  if (!get_request().has_sort()) return;
-  record_.clear_reserved_space();
-  for (const auto& [worker, bytes] : requirement) {
+  if (!get_request().has_sort()) return cluster_.space.reserve_space(get_job_id(), requirement);
+  // A sort keeps the space for further losses, which only its admission requires.
+  for (const auto& [worker, bytes] : cluster_.space.raise_reservation(get_job_id(), requirement)) {
     (*record_.mutable_reserved_space())[worker].mutable_bytes()->Assign(bytes.begin(), bytes.end());
   }
 }
