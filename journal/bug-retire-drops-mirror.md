@@ -6,7 +6,12 @@
 
 **Cause.** Its replica count is 1, which the remaining mirror satisfies.
 
-**Fix.** None was tried; the bug is open. With `--replicas 2`, the import keeps its protection.
+**Fix.** A repair raises the replica count to 2 if every file has imported copies in two failure domains, one of them
+drains, and two domains remain. That also covers the imports of earlier releases. Setting the count at the import was
+rejected, because any outage would then copy the files.
 
-**Test.** `test_retirement_keeps_the_protection_of_a_default_mirrored_import` in test_drained_state.py is an expected
-failure.
+**Cost.** The retirement copies the files. From then on, the dataset is repaired like any other with two replicas. Of
+three or more mirrors, only two copies are maintained.
+
+**Tests.** `test_retirement_keeps_the_protection_of_a_default_mirrored_import` and
+`test_mirrored_import_survives_a_loss_after_the_retirement_of_both_mirrors` in test_drained_state.py.

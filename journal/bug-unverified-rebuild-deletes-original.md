@@ -5,12 +5,18 @@
 **Symptom.** A cluster with wrong parity of 0.4.1 was upgraded, and one worker started late. A repair rebuilt its files
 and found the partition corrupt. The worker's correct files were then deleted as surplus.
 
-**Cause.** The rebuilt replicas counted as confirmed, whatever the check of their records had shown.
+**Cause.** A rebuilt file has the ID of its original, and valid checksums. It was written, and listed, before its records
+were checked.
 
-**Fix.** No surplus file of a dataset with a corrupt partition is deleted. The originals are not listed again, so the
-dataset stays unavailable; that part is open.
+**Fix.** A repair first reads the partition through its unverified parity, without writing anything. It rebuilds the
+files only if the partition has its tally. Otherwise the originals stay listed, and the partition gets
+`has_wrong_parity`: the dataset is unavailable, and `nodes remove` is refused, until the worker returns. Parity that is
+right still replaces a dead worker. A rebuild prefers verified groups.
 
-**Cost.** Such a dataset keeps its surplus files until it is removed.
+The first fix only kept the surplus files of a dataset with a corrupt partition. They were never listed again, so the
+dataset stayed unavailable. Two other designs were rejected. Checking a written file before listing it leaves a wrong
+file that a new leader lists as a needed replica. Giving it a new ID makes it unknown to a restored catalog.
 
-**Tests.** `test_rebuild_from_wrong_parity_keeps_the_originals`, and the expected failure
-`test_originals_replace_the_files_from_wrong_parity`.
+**Cost.** Lost files with unverified parity are computed twice, one partition at a time.
+
+**Tests.** The three of test_down_worker_protection.py.

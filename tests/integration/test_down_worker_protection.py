@@ -1,54 +1,72 @@
-"""The protection of datasets while one worker is down."""
+"""The repair of a dataset with unverified parity of release 0.4.1 while one worker is down."""
 
-import time
+import zlib
 from pathlib import Path
 
 import pytest
 from harness.archives import use_archived_cluster
-from harness.program import EXIT_FAILED
-from harness.records import make_records
+from harness.program import EXIT_FAILED, EXIT_REFUSED
+from harness.stored_files import get_condition
 
 ARCHIVE_PATH = Path(__file__).parent / "data" / "damaged-cluster-0.4.1.tar.xz"
-DELETION_WAIT_SECONDS = 5
+# Its files are on worker 0.
+WRONG_PARITY_PARTITION_INDEX = 1
 
 
 @pytest.fixture
 def damaged_cluster(tmp_path):
     with use_archived_cluster(ARCHIVE_PATH, tmp_path) as cluster:
-        cluster.start()
-        cluster.configure("coordinator", 0, repair_delay="1h", failure_timeout="3s")
-        cluster.restart("coordinator", 0)
         yield cluster
 
 
-def repair_during_outage(cluster):
-    """Rebuilds the files of worker 0 from wrong parity, and restarts it. Returns the paths of its originals."""
-    partitions = cluster.run_json("manifest", "sorted")["partitions"]
-    paths = [Path(file["locations"][0]["path"]) for partition in partitions for file in partition["files"]]
-    cluster.kill_workers_and_wait(0)
-    cluster.run("repair", expected_exit_code=EXIT_FAILED)
+def start_without_worker(cluster, node_index):
+    """The worker's files are absent until it is down, so that no automatic repair can encode them again."""
+    paths = list(cluster.directory.glob(f"worker-{node_index}/disk-*/data/*/*.dat"))
+    for path in paths:
+        path.rename(path.with_suffix(".absent"))
     cluster.start()
-    cluster.run("repair", "--scrub", expected_exit_code=None)
-    return [path for path in paths if "worker-0" in path.parts]
+    cluster.configure("coordinator", 0, repair_delay="1h", failure_timeout="3s")
+    cluster.restart("coordinator", 0)
+    cluster.kill_workers_and_wait(node_index)
+    for path in paths:
+        path.with_suffix(".absent").rename(path)
+
+
+def read_files_with_wrong_parity(cluster):
+    files = cluster.run_json("manifest", "sorted")["partitions"][WRONG_PARITY_PARTITION_INDEX]["files"]
+    paths = [Path(location["path"]) for file in files for location in file["locations"]]
+    return {path: zlib.crc32(path.read_bytes()) for path in paths}
 
 
 def test_rebuild_from_wrong_parity_keeps_the_originals(damaged_cluster):
-    paths = repair_during_outage(damaged_cluster)
-    time.sleep(DELETION_WAIT_SECONDS)
-    assert paths and all(path.exists() for path in paths)
+    cluster = damaged_cluster
+    start_without_worker(cluster, 0)
+    originals = read_files_with_wrong_parity(cluster)
+    cluster.run("repair", expected_exit_code=EXIT_FAILED)
+    for path in originals:
+        assert list(cluster.directory.glob(f"worker-*/disk-*/data/*/{path.name}")) == [path]
+    cluster.start()
+    cluster.run("repair", "--scrub")
+    assert originals and read_files_with_wrong_parity(cluster) == originals
+    assert get_condition(cluster, "sorted") == ("healthy", 2)
+    cluster.run("verify", "sorted")
+    cluster.kill_workers_and_wait(0, 1)
+    cluster.run("verify", "sorted")
 
 
-@pytest.mark.xfail(strict=True, reason="no repair lists the originals again")
-def test_originals_replace_the_files_from_wrong_parity(damaged_cluster):
-    repair_during_outage(damaged_cluster)
+def test_dataset_with_wrong_parity_is_unavailable_only_during_the_outage(damaged_cluster):
+    cluster = damaged_cluster
+    start_without_worker(cluster, 0)
+    assert "parity of an earlier release" in cluster.run("repair", expected_exit_code=EXIT_FAILED).stderr
+    assert get_condition(cluster, "sorted")[0] == "unavailable"
+    cluster.run("nodes", "remove", "worker-0", expected_exit_code=EXIT_REFUSED)
+    cluster.start()
+    assert get_condition(cluster, "sorted")[0] != "unavailable"
+    cluster.run("verify", "sorted")
+
+
+def test_unverified_parity_that_is_right_replaces_a_dead_worker(damaged_cluster):
+    start_without_worker(damaged_cluster, 5)
+    damaged_cluster.run("repair")
+    assert get_condition(damaged_cluster, "sorted") == ("healthy", 2)
     damaged_cluster.run("verify", "sorted")
-
-
-@pytest.mark.xfail(strict=False, reason="only the live workers count for the rack protection of a replacement")
-def test_replacement_keeps_rack_protection(start_cluster):
-    cluster = start_cluster(nodes=17, racks=8, disks=1, memory="64MiB", failure_timeout="3s")
-    cluster.put_bytes("history", make_records(100_000))
-    cluster.kill_workers_and_wait(5)
-    cluster.run("repair")
-    cluster.run("sort", "history", "history", "--replace", expected_exit_code=None)
-    assert cluster.list_datasets()["history"]["survives_rack_loss"]

@@ -214,10 +214,21 @@ def test_retirement_waits_for_a_preempted_sort(start_cluster):
     assert_same_records(cluster.get_bytes("data"), sort_records(RECORDS * 5))
 
 
-@pytest.mark.xfail(strict=True, reason="a mirrored import without --replicas has replica_count=1")
 def test_retirement_keeps_the_protection_of_a_default_mirrored_import(cluster):
     for node_index in (0, 1):
         cluster.write_import_file(node_index, 0, "part", RECORDS)
     cluster.run("import", "data", "--glob", "part", "--mirrored")
     cluster.run("nodes", "retire", "worker-0")
     assert get_condition(cluster) == ("healthy", 1)
+
+
+def test_mirrored_import_survives_a_loss_after_the_retirement_of_both_mirrors(start_cluster):
+    cluster = start_cluster(nodes=4, disks=1, failure_timeout="3s")
+    for node_index in (0, 1):
+        cluster.write_import_file(node_index, 0, "part", RECORDS)
+    cluster.run("import", "data", "--glob", "part", "--mirrored")
+    cluster.run("nodes", "retire", "worker-0")
+    cluster.restart("coordinator", 0)
+    cluster.run("nodes", "retire", "worker-1")
+    cluster.kill_workers_and_wait(0, 1, 2)
+    assert_same_records(cluster.get_bytes("data"), RECORDS)

@@ -14,7 +14,6 @@ def test_default_merge_keeps_the_rack_protection_of_replicas_on_four_racks(start
     assert cluster.list_datasets()["history"]["survives_rack_loss"]
 
 
-@pytest.mark.xfail(strict=False, reason="a repair places each file by its parity groups, which depend on timing")
 def test_repair_keeps_a_grouped_partition_on_one_worker(start_cluster):
     cluster = start_cluster(nodes=5, disks=4, memory="64MiB", failure_timeout="3s")
     cluster.run("generate", "input", "--records", 1_000_000)

@@ -139,7 +139,9 @@ void DatasetRegistry::stage_placement(pb::Manifest manifest) {
   const Dataset previous = *dataset;
   // A dataset that was published without groups gets its unit size with the first ones.
   const std::uint64_t unit_record_count = manifest.header().parity_unit_record_count();
+  const std::uint32_t replica_count = manifest.header().replica_count();
   *manifest.mutable_header() = previous.get_header();
+  manifest.mutable_header()->set_replica_count(std::max(replica_count, previous.get_header().replica_count()));
   manifest.mutable_header()->set_parity_unit_record_count(unit_record_count);
   manifest.mutable_header()->set_placement_version(previous.get_header().placement_version() + 1);
   dataset->set_manifest(std::move(manifest));

@@ -106,6 +106,14 @@ void add_key_index_condition(const pb::Manifest& manifest, const WorkerPresence&
   }
 }
 
+// Returns whether the partition's files, or the parity that would stand in for some, have failed a check of its tally.
+bool has_wrong_records(const WorkerPresence& presence, const pb::Partition& partition) {
+  const auto is_absent = [&](const pb::DataFile& file) {
+    return std::ranges::none_of(file.replicas(), std::bind_front(is_replica_present, std::cref(presence), file.id()));
+  };
+  return partition.is_corrupt() || (partition.has_wrong_parity() && std::ranges::any_of(partition.files(), is_absent));
+}
+
 }  // namespace
 
 DatasetCondition compute_condition(const storage::ParityIndex& index, const WorkerPresence& presence) {
@@ -131,7 +139,7 @@ DatasetCondition compute_condition(const storage::ParityIndex& index, const Work
   add_draining_parity(manifest, presence, condition);
   add_key_index_condition(manifest, presence, condition.health == pb::DatasetStatus::healthy && domain_count > 0,
                           condition);
-  if (std::ranges::any_of(manifest.partitions(), &pb::Partition::is_corrupt)) {
+  if (std::ranges::any_of(manifest.partitions(), std::bind_front(has_wrong_records, std::cref(presence)))) {
     condition.health = pb::DatasetStatus::unavailable;
     condition.tolerance = -1;
   }

@@ -1,11 +1,24 @@
 #include "coordinator/health/replica_spread.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "coordinator/health/racks.h"
 
 namespace pipesort::coordinator {
+namespace {
+
+// Returns whether all replicas are readers of one imported file.
+bool is_shared_file(const pb::DataFile& file) {
+  return std::ranges::all_of(file.replicas(), [&](const pb::Replica& replica) {
+    const pb::ImportedFile& first = file.replicas(0).imported();
+    return replica.has_imported() && replica.imported().inode() == first.inode() &&
+           replica.imported().ctime_ns() == first.ctime_ns();
+  });
+}
+
+}  // namespace
 
 bool is_disk_reachable(const WorkerMap& workers, const pb::Replica& replica) {
   const auto holder = workers.find(replica.worker());
@@ -65,16 +78,31 @@ std::optional<int> find_redundant_replica(const pb::DataFile& file, const Worker
 }
 
 bool lacks_shared_reader(const pb::DataFile& file, const WorkerMap& workers) {
-  const auto is_same_file = [&](const pb::Replica& replica) {
-    const pb::ImportedFile& first = file.replicas(0).imported();
-    return replica.has_imported() && replica.imported().inode() == first.inode() &&
-           replica.imported().ctime_ns() == first.ctime_ns();
-  };
   const auto staying_count = std::ranges::count_if(file.replicas(), [&](const pb::Replica& replica) {
     return workers.contains(replica.worker()) && !workers.at(replica.worker()).is_draining;
   });
   return file.replicas_size() > 1 && staying_count < file.replicas_size() &&
-         std::cmp_less(staying_count, kSharedReaderCount) && std::ranges::all_of(file.replicas(), is_same_file);
+         std::cmp_less(staying_count, kSharedReaderCount) && is_shared_file(file);
+}
+
+bool has_draining_mirror(const pb::Manifest& manifest, const WorkerMap& workers) {
+  bool has_draining_holder = false;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      ReplicaSpread spread;
+      for (const pb::Replica& replica : file.replicas()) {
+        if (!replica.has_imported() || !workers.contains(replica.worker())) continue;
+        spread.add_replica(workers.at(replica.worker()), replica);
+        has_draining_holder |= is_holder_draining(workers, replica);
+      }
+      if (spread.domains.size() < kMirrorCount || is_shared_file(file)) return false;
+    }
+  }
+  std::set<std::string_view> staying_domains;
+  for (const auto& [name, worker] : workers) {
+    if (!worker.is_draining) staying_domains.insert(worker.failure_domain);
+  }
+  return has_draining_holder && staying_domains.size() >= kMirrorCount;
 }
 
 }  // namespace pipesort::coordinator

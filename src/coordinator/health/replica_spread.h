@@ -59,4 +59,11 @@ inline constexpr std::size_t kSharedReaderCount = 3;
 // Returns whether `file` is on shared storage, and draining or removed workers leave it fewer readers than that.
 bool lacks_shared_reader(const pb::DataFile& file, const WorkerMap& workers);
 
+// The copies of each file that a mirrored import keeps when workers are retired.
+inline constexpr std::uint32_t kMirrorCount = 2;
+
+// Returns whether each file has imported copies in kMirrorCount failure domains, some of them on a draining worker, and
+// the other workers, live or not, have as many failure domains.
+bool has_draining_mirror(const pb::Manifest& manifest, const WorkerMap& workers);
+
 }  // namespace pipesort::coordinator

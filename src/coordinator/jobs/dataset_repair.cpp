@@ -33,7 +33,8 @@ double DatasetRepair::get_progress() const {
 }
 
 void DatasetRepair::start_next_step() {
-  if (start_confirmation() || start_scrub() || start_shared_readers() || start_copies() ||
+  raise_replica_count();
+  if (start_confirmation() || start_scrub() || start_shared_readers() || start_rebuild_check() || start_copies() ||
       start_record_scrub(/*includes_unmarked=*/false) || start_encoding() || start_parity_scrub() ||
       start_record_scrub(should_scrub_))
     return;
@@ -151,12 +152,33 @@ bool DatasetRepair::start_shared_readers() {
   return true;
 }
 
+bool DatasetRepair::start_rebuild_check() {
+  TaskSpecs specs = rebuild_check_.plan_scan(manifest_, context_.get_workers());
+  if (specs.empty()) return false;
+  run_step("replicate", std::move(specs), /*byte_count=*/0, [this](const TaskOutcomes& outcomes) {
+    if (!describe_first_failure(outcomes).empty()) is_confirmation_due_ = true;
+    if (pb::Manifest manifest = *manifest_; rebuild_check_.apply_scan(manifest, outcomes))
+      commit_manifest(std::move(manifest));
+  });
+  return true;
+}
+
+// A mirrored import has replica_count=1 by default, which would let a draining worker drop its copy.
+void DatasetRepair::raise_replica_count() {
+  if (manifest_->header().replica_count() >= kMirrorCount || !has_draining_mirror(*manifest_, context_.get_workers()))
+    return;
+  pb::Manifest manifest = *manifest_;
+  manifest.mutable_header()->set_replica_count(kMirrorCount);
+  commit_manifest(std::move(manifest));
+}
+
 bool DatasetRepair::start_copies() {
   if (copy_count_ == kMaxAttemptCount) return false;
   const WorkerMap& workers = context_.get_workers();
   CopyPlan plan = has_parity()
                       ? plan_rebuilds(storage::ParityIndex(manifest_), workers, avoided_workers_, DrainPolicy::kVacate,
-                                      /*generate_write_id=*/{}, avoided_disks_)
+                                      /*generate_write_id=*/{}, avoided_disks_,
+                                      rebuild_check_.list_unproven_files(*manifest_, workers))
                       : plan_copies(*manifest_, workers, DrainPolicy::kVacate, avoided_workers_, avoided_disks_);
   if (!plan.space_shortage.empty()) failure_ = plan.space_shortage;
   if (plan.specs.empty()) return false;
@@ -348,6 +370,7 @@ void DatasetRepair::remove_draining_key_indexes() {
 
 std::string DatasetRepair::describe_remaining_damage() const {
   if (std::string description = describe_corrupt_partitions(*manifest_); !description.empty()) return description;
+  if (std::string description = describe_wrong_parity(*manifest_); !description.empty()) return description;
   const pb::DatasetHeader& header = manifest_->header();
   const storage::ParityIndex index(manifest_);
   const WorkerMap& workers = context_.get_workers();

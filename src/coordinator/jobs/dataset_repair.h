@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/jobs/rebuild_check.h"
 #include "coordinator/jobs/record_scrub.h"
 #include "coordinator/protection/parity_encoding.h"
 #include "storage/parity/index.h"
@@ -40,6 +41,7 @@ class DatasetRepair {
   bool start_confirmation();
   bool start_scrub();
   bool start_shared_readers();
+  bool start_rebuild_check();
   bool start_copies();
   bool start_encoding();
   bool start_parity_scrub();
@@ -55,6 +57,7 @@ class DatasetRepair {
   void finish();
 
   void apply_scrub(const TaskOutcomes& outcomes);
+  void raise_replica_count();
   void encode_during_copies(const SpaceRequirement& copy_space);
   void finish_copies();
   void apply_parity_scrub(const TaskOutcomes& outcomes);
@@ -70,6 +73,7 @@ class DatasetRepair {
   const bool should_scrub_;
   TaskGroup tasks_;
   ParityEncoding encoding_;
+  RebuildCheck rebuild_check_;
   RecordScrub record_scrub_;
   std::function<void()> on_done_;
   bool is_finished_ = false;

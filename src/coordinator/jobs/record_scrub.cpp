@@ -6,21 +6,12 @@
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "record/tally.h"
+#include "storage/parity/misplaced_units.h"
 
 namespace pipesort::coordinator {
 
-TaskSpecs RecordScrub::plan_scans(const ManifestPointer& manifest, const WorkerMap& workers,
-                                  bool includes_unmarked) const {
-  if (manifest->header().key().empty() ||
-      (!includes_unmarked && std::ranges::none_of(manifest->partitions(), &pb::Partition::is_corrupt)))
-    return {};
-  std::vector<pb::Section> sections = list_sections(*manifest, workers);
-  std::erase_if(sections, [&](const pb::Section& section) {
-    return checked_partition_indexes_.contains(section.partition_index()) ||
-           !(includes_unmarked || section.content().is_corrupt()) ||
-           std::ranges::any_of(section.content().files(),
-                               [&](const pb::DataFile& file) { return list_usable_replicas(workers, file).empty(); });
-  });
+TaskSpecs plan_tally_scans(const ManifestPointer& manifest, std::vector<pb::Section> sections,
+                           const WorkerMap& workers) {
   if (sections.empty()) return {};
   const std::vector<std::string> readers = list_live_workers(workers);
   // No reader opens a partition with this mark.
@@ -34,7 +25,7 @@ TaskSpecs RecordScrub::plan_scans(const ManifestPointer& manifest, const WorkerM
   return specs;
 }
 
-bool RecordScrub::apply_scans(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
+std::map<std::uint32_t, bool> compare_partition_tallies(const pb::Manifest& manifest, const TaskOutcomes& outcomes) {
   // By partition index.
   std::map<std::uint32_t, record::Tally> tallies;
   for (const auto& [worker, outcome] : outcomes) {
@@ -44,27 +35,44 @@ bool RecordScrub::apply_scans(pb::Manifest& manifest, const TaskOutcomes& outcom
     for (const pb::SectionResult& result : outcome.report.dataset_result().sections())
       tallies[partition_indexes.at(result.index())] += record::Tally::from_message(result.tally());
   }
-  bool has_changed = false;
+  std::map<std::uint32_t, bool> results;
   for (const auto& [index, tally] : tallies) {
+    const record::Tally expected = record::Tally::from_message(manifest.partitions(static_cast<int>(index)).tally());
+    if (tally.record_count >= expected.record_count) results[index] = tally.checksum == expected.checksum;
+  }
+  return results;
+}
+
+TaskSpecs RecordScrub::plan_scans(const ManifestPointer& manifest, const WorkerMap& workers,
+                                  bool includes_unmarked) const {
+  const auto is_selected = [&](const pb::Partition& partition) {
+    return includes_unmarked || partition.is_corrupt() || partition.has_wrong_parity();
+  };
+  if (manifest->header().key().empty() || std::ranges::none_of(manifest->partitions(), is_selected)) return {};
+  std::vector<pb::Section> sections = list_sections(*manifest, workers);
+  std::erase_if(sections, [&](const pb::Section& section) {
+    return checked_partition_indexes_.contains(section.partition_index()) || !is_selected(section.content()) ||
+           std::ranges::any_of(section.content().files(),
+                               [&](const pb::DataFile& file) { return list_usable_replicas(workers, file).empty(); });
+  });
+  return plan_tally_scans(manifest, std::move(sections), workers);
+}
+
+bool RecordScrub::apply_scans(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
+  bool has_changed = false;
+  for (const auto& [index, has_tally] : compare_partition_tallies(manifest, outcomes)) {
     pb::Partition& partition = *manifest.mutable_partitions(static_cast<int>(index));
-    const record::Tally expected = record::Tally::from_message(partition.tally());
-    if (tally.record_count < expected.record_count) continue;
     checked_partition_indexes_.insert(index);
-    const bool is_corrupt = tally.checksum != expected.checksum;
-    has_changed |= is_corrupt != partition.is_corrupt();
-    partition.set_is_corrupt(is_corrupt);
+    has_changed |= has_tally == partition.is_corrupt() || partition.has_wrong_parity();
+    partition.set_is_corrupt(!has_tally);
+    partition.clear_has_wrong_parity();
   }
   return has_changed;
 }
 
 void RecordScrub::mark_rebuilt_partitions(pb::Manifest& manifest,
                                           const std::vector<std::pair<std::string, std::uint64_t>>& new_replicas) {
-  std::set<std::uint64_t> unverified_ids;
-  for (const pb::ParityGroup& group : manifest.parity_groups()) {
-    if (!group.is_unverified()) continue;
-    for (const pb::ParityColumn& column : group.columns())
-      unverified_ids.insert(column.file_ids().begin(), column.file_ids().end());
-  }
+  const std::set<std::uint64_t> unverified_ids = storage::list_unverified_file_ids(manifest);
   std::set<std::uint64_t> rebuilt_ids;
   for (const auto& [worker, file_id] : new_replicas) {
     if (unverified_ids.contains(file_id)) rebuilt_ids.insert(file_id);

@@ -40,7 +40,8 @@ class RebuildPlanner {
         avoided_workers_(avoided_workers),
         avoided_disks_(avoided_disks) {}
 
-  CopyPlan plan(DrainPolicy policy, const std::function<std::uint64_t()>& generate_write_id) && {
+  CopyPlan plan(DrainPolicy policy, const std::function<std::uint64_t()>& generate_write_id,
+                const std::set<std::uint64_t>& excluded_file_ids) && {
     const Protection protection(index_, workers_);
     std::vector<const pb::DataFile*> files;
     for (const pb::DataFile* file : list_files(index_.get_manifest())) {
@@ -49,11 +50,11 @@ class RebuildPlanner {
         const WorkerInfo& holder = workers_.at(replica.worker());
         if (policy == DrainPolicy::kKeep || !holder.is_draining) holders_[file->id()] = &holder;
       }
-      if (holders_.contains(file->id())) continue;
+      if (holders_.contains(file->id()) || excluded_file_ids.contains(file->id())) continue;
       if (!replicas.empty() || protection.can_rebuild(file->id())) files.push_back(file);
     }
     add_source_reads(files);
-    scan_partitions();
+    scan_partitions(policy);
     // In the manifest's order the files of a column are adjacent, so its target has them all before the next choice.
     std::vector<std::pair<const pb::DataFile*, pb::Replica>> targets;
     for (const pb::DataFile* file : files) {
@@ -118,11 +119,13 @@ class RebuildPlanner {
     return neighbors;
   }
 
-  void scan_partitions() {
+  void scan_partitions(DrainPolicy policy) {
     for (const pb::Partition& partition : index_.get_manifest().partitions()) {
       const auto home = workers_.find(storage::find_home_worker(partition));
       for (const pb::DataFile& file : partition.files()) {
         if (home != workers_.end() && !holders_.contains(file.id())) home_workers_[file.id()] = &home->second;
+        if (policy == DrainPolicy::kVacate && header_.group_prefix() > 0 && !holders_.contains(file.id()))
+          grouped_partitions_[file.id()] = &partition;
         for (const pb::Replica& replica : list_usable_replicas(workers_, file)) {
           data_bytes_[{replica.worker(), replica.disk_index()}] += file.record_count() * header_.record_size();
         }
@@ -140,6 +143,18 @@ class RebuildPlanner {
     disk_bytes_ = reads_.get_worker_bytes();
   }
 
+  // Returns the worker that has, or will have, most of the file's partition. Null unless that is to stay on one worker.
+  const WorkerInfo* find_partition_holder(std::uint64_t file_id) const {
+    if (!grouped_partitions_.contains(file_id)) return nullptr;
+    std::map<std::string, std::uint64_t> record_counts;
+    for (const pb::DataFile& file : grouped_partitions_.at(file_id)->files()) {
+      if (holders_.contains(file.id())) record_counts[holders_.at(file.id())->name] += file.record_count();
+    }
+    const auto holder = std::ranges::max_element(record_counts, {}, [](const auto& entry) { return entry.second; });
+    return holder == record_counts.end() || avoided_workers_.contains(holder->first) ? nullptr
+                                                                                     : &workers_.at(holder->first);
+  }
+
   // Keeping a column on one worker leaves the other free domains to other columns.
   std::optional<pb::Replica> choose_target(const pb::DataFile& file) {
     const std::uint64_t byte_count = file.record_count() * header_.record_size();
@@ -153,7 +168,8 @@ class RebuildPlanner {
     };
     const bool is_data = home_workers_.contains(file.id());
     if (neighbors.column_holders.empty()) neighbors.column_holders.insert(home_workers_[file.id()]);
-    using Cost = std::tuple<bool, int, bool, bool, std::uint64_t, std::uint64_t, std::uint64_t, std::uint64_t>;
+    const WorkerInfo* const partition_holder = find_partition_holder(file.id());
+    using Cost = std::tuple<bool, bool, int, bool, bool, std::uint64_t, std::uint64_t, std::uint64_t, std::uint64_t>;
     std::optional<std::pair<Cost, DiskId>> best;
     for (const WorkerInfo* worker : list_writable_workers(workers_)) {
       const int conflict_count = count_conflicts(*worker);
@@ -167,6 +183,7 @@ class RebuildPlanner {
         if (!space_.has_room(disk, byte_count)) continue;
         const bool is_avoided = avoided_workers_.contains(worker->name) || slow_disks_.contains(disk);
         const Cost cost{avoided_disks_.contains(disk),
+                        worker != partition_holder,
                         conflict_count,
                         is_avoided,
                         is_apart,
@@ -266,6 +283,8 @@ class RebuildPlanner {
   std::unordered_map<std::uint64_t, const WorkerInfo*> holders_;
   // By the ID of a file without a holder: the worker that has most of its partition.
   std::unordered_map<std::uint64_t, const WorkerInfo*> home_workers_;
+  // By the ID of a file without a holder: its partition, if that is to stay on one worker.
+  std::unordered_map<std::uint64_t, const pb::Partition*> grouped_partitions_;
   // What each worker receives over its link, and what it reads and writes.
   std::map<std::string, std::uint64_t> received_bytes_;
   std::map<std::string, std::uint64_t> disk_bytes_;
@@ -291,9 +310,10 @@ void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& 
 
 CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& workers,
                        const std::set<std::string>& avoided_workers, DrainPolicy policy,
-                       const std::function<std::uint64_t()>& generate_write_id, const DiskIdSet& avoided_disks) {
+                       const std::function<std::uint64_t()>& generate_write_id, const DiskIdSet& avoided_disks,
+                       const std::set<std::uint64_t>& excluded_file_ids) {
   return RebuildPlanner(index, workers, add_slow_workers(workers, avoided_workers), avoided_disks)
-      .plan(policy, generate_write_id);
+      .plan(policy, generate_write_id, excluded_file_ids);
 }
 
 pb::Manifest remove_lost_columns(const storage::ParityIndex& index, const WorkerMap& workers) {

@@ -16,14 +16,15 @@ void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& 
 // Like plan_copies(), for a dataset with parity: rebuilds the data files that have no usable
 // replica, and under DrainPolicy::kVacate copies the data files and parity files that are only on draining workers. A
 // file goes to a failure domain that holds no other column of its groups, if there is one. All workers share the
-// rebuilding, whichever the targets are.
+// rebuilding, whichever the targets are. Under DrainPolicy::kVacate, a partition of a dataset with a group_prefix stays
+// on one worker even where that has other columns.
 //
 // With `generate_write_id`, several workers share each file if there are few. Their success does not prove that the
 // target has kept all parts, so the caller must confirm those files.
 CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& workers,
                        const std::set<std::string>& avoided_workers, DrainPolicy policy = DrainPolicy::kVacate,
                        const std::function<std::uint64_t()>& generate_write_id = {},
-                       const DiskIdSet& avoided_disks = {});
+                       const DiskIdSet& avoided_disks = {}, const std::set<std::uint64_t>& excluded_file_ids = {});
 
 // Returns the manifest without the columns of data files that have no usable replica. Its groups have the tolerances
 // that rebuilding those files in further domains would give them. It is for planning only.

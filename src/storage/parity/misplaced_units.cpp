@@ -1,7 +1,5 @@
 #include "storage/parity/misplaced_units.h"
 
-#include <set>
-
 namespace pipesort::storage {
 
 void mark_unverified_groups(pb::Manifest& manifest) {
@@ -21,6 +19,16 @@ void mark_unverified_groups(pb::Manifest& manifest) {
       }
     }
   }
+}
+
+std::set<std::uint64_t> list_unverified_file_ids(const pb::Manifest& manifest) {
+  std::set<std::uint64_t> file_ids;
+  for (const pb::ParityGroup& group : manifest.parity_groups()) {
+    if (!group.is_unverified()) continue;
+    for (const pb::ParityColumn& column : group.columns())
+      file_ids.insert(column.file_ids().begin(), column.file_ids().end());
+  }
+  return file_ids;
 }
 
 }  // namespace pipesort::storage

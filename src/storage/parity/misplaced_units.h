@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "proto/dataset.pb.h"
 
 namespace pipesort::storage {
@@ -9,5 +11,8 @@ namespace pipesort::storage {
 // were encoded from the stored file, so this sets is_unverified of each group that has a file with several such
 // stripes.
 void mark_unverified_groups(pb::Manifest& manifest);
+
+// Returns the IDs of the data files in groups with is_unverified.
+std::set<std::uint64_t> list_unverified_file_ids(const pb::Manifest& manifest);
 
 }  // namespace pipesort::storage

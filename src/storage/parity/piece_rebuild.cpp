@@ -72,6 +72,8 @@ std::optional<PieceRebuild::Plan> PieceRebuild::make_plan(const UnitPosition& po
   }
   for (const Source& source : plan.sources) plan.cost += source.cost;
   if (plan.cost >= kErasureCost) return {};
+  // Any plan of a verified group goes first.
+  if (position.group->is_unverified()) plan.cost += kErasureCost;
   return plan;
 }
 
