@@ -22,13 +22,9 @@ void Transfer::set_total_bytes(std::uint64_t total_bytes) {
   total_bytes_ = total_bytes;
 }
 
-record::Tally Transfer::add_records(Bytes records, std::optional<std::uint64_t> first_ordinal) {
+record::Tally Transfer::add_records(Bytes records) {
   record::Tally tally;
-  if (first_ordinal) {
-    tally.add_consecutive(records, record_size_, *first_ordinal);
-  } else {
-    tally.add_without_ordinals(records, record_size_);
-  }
+  tally.add_without_ordinals(records, record_size_);
   const MutexLock lock(mutex_);
   tally_ += tally;
   if (on_progress_) on_progress_(tally_.record_count * record_size_, total_bytes_);

@@ -28,9 +28,8 @@ class Transfer {
 
   void set_total_bytes(std::uint64_t total_bytes);
 
-  // Adds whole records to the tally and the progress, and returns their own tally. It has an ordinal_hash if
-  // `first_ordinal` is given.
-  record::Tally add_records(Bytes records, std::optional<std::uint64_t> first_ordinal = std::nullopt);
+  // Adds whole records to the tally and the progress, and returns their own tally.
+  record::Tally add_records(Bytes records);
   record::Tally get_tally() const;
 
  private:

@@ -1,12 +1,14 @@
 #include "client/upload.h"
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <set>
 
 #include "client/api_client.h"
 #include "client/transfer.h"
 #include "client/upload_input.h"
+#include "record/content_hash.h"
 #include "record/input_reader.h"
 #include "record/sort_key.h"
 #include "storage/copied_files.h"
@@ -95,7 +97,8 @@ class Uploader {
     return std::move(files_);
   }
 
-  // Requires a finished upload().
+  // These require a finished upload().
+  std::uint64_t get_content_hash() const { return content_hash_; }
   storage::CopiedFileList list_copied_files() const {
     storage::CopiedFileList list;
     for (std::size_t index = 0; index < input_record_counts_.size(); ++index) {
@@ -218,7 +221,8 @@ class Uploader {
     Buffer block = pool.acquire(stop);
     block.resize(std::min(max_record_count, block_record_count_) * layout_.record_size);
     block.resize(cursor.reader.read(block.get_bytes(), stop));
-    cursor.ordinal += transfer_.add_records(block.get_bytes(), cursor.ordinal).record_count;
+    content_hash_ += record::compute_content_hash(block.get_bytes(), layout_.record_size, cursor.ordinal);
+    cursor.ordinal += transfer_.add_records(block.get_bytes()).record_count;
     return block;
   }
 
@@ -260,6 +264,7 @@ class Uploader {
   const record::InputLayout layout_;
   const storage::InputExpectation expectation_;
   std::vector<std::uint64_t> input_record_counts_;
+  std::atomic<std::uint64_t> content_hash_ = 0;
   std::uint64_t block_record_count_ = 0;
   // The most files that are written at once.
   std::size_t stream_count_ = 0;
@@ -276,23 +281,27 @@ class Uploader {
 };
 
 // Returns a request without files.
-pb::PutCommitRequest make_commit_request(record::Tally tally) {
+pb::PutCommitRequest make_commit_request(const record::Tally& tally, std::uint64_t source_fingerprint) {
   pb::PutCommitRequest commit;
-  commit.set_source_fingerprint(std::exchange(tally.ordinal_hash, 0));
+  commit.set_source_fingerprint(source_fingerprint);
   *commit.mutable_tally() = tally.to_message();
   return commit;
 }
 
-// Reads all of `inputs`.
-record::Tally compute_source_tally(const std::vector<record::InputSource>& inputs, std::size_t record_size,
-                                   const std::stop_token& stop) {
+// Reads all of `inputs`, and returns a request without files, for the comparison with the upload of `job`.
+pb::PutCommitRequest summarize_inputs(const std::vector<record::InputSource>& inputs, std::size_t record_size,
+                                      const pb::JobStatus& job, const std::stop_token& stop) {
   record::InputReader reader(inputs);
   std::vector<std::byte> block(divide_rounding_up(kMiB, record_size) * record_size);
   record::Tally tally;
+  std::uint64_t content_hash = 0;
   while (const std::size_t size = reader.read(block, stop)) {
+    content_hash += record::compute_content_hash(Bytes(block).first(size), record_size, tally.record_count);
     tally.add_consecutive(Bytes(block).first(size), record_size, tally.record_count);
   }
-  return tally;
+  const std::uint64_t ordinal_hash = std::exchange(tally.ordinal_hash, 0);
+  // A job of release 0.4.1 or an earlier one lacks is_upload_complete, and has stored the ordinal_hash.
+  return make_commit_request(tally, job.is_upload_complete() ? content_hash : ordinal_hash);
 }
 
 // Returns an earlier job's success only if it has uploaded the same records.
@@ -304,12 +313,12 @@ pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const std::vect
   try {
     pb::JobStatus status = api.submit_job(request, stop);
     if (status.state() != pb::JobStatus::succeeded) return status;
-    const record::Tally tally = compute_source_tally(inputs, request.put().record_size(), stop);
-    request.mutable_put()->set_source_fingerprint(tally.ordinal_hash);
+    const pb::PutCommitRequest summary = summarize_inputs(inputs, request.put().record_size(), status, stop);
+    request.mutable_put()->set_source_fingerprint(summary.source_fingerprint());
     status = api.submit_job(request, stop);
     // A request that was sent again gets its own job without a check, although another client has completed it.
     const bool is_unchecked = status.state() == pb::JobStatus::succeeded && is_submitted_with(status, request);
-    return is_unchecked ? api.commit_put(status.job_id(), make_commit_request(tally), stop) : status;
+    return is_unchecked ? api.commit_put(status.job_id(), summary, stop) : status;
   } catch (const CancelledError&) {
     throw UnavailableError("interrupted before the outcome of job {} was known", request.job_id());
   }
@@ -367,8 +376,7 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
   if (is_job_finished(status)) return status;
   // The coordinator compares the request with that of the client that has completed the upload.
   const auto commit_without_upload = [&] {
-    const record::Tally tally = compute_source_tally(listing.inputs, layout.record_size, stop);
-    return api.commit_put(status.job_id(), make_commit_request(tally), stop);
+    return api.commit_put(status.job_id(), summarize_inputs(listing.inputs, layout.record_size, status, stop), stop);
   };
   const auto upload_records = [&] {
     Transfer transfer(transport, layout.record_size, options.on_progress);
@@ -381,7 +389,7 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
       api.allocate_put_files(status.job_id(), {}, call_stop);
     };
     run_with_keep_alive(upload, kKeepAliveInterval, keep_alive, stop);
-    pb::PutCommitRequest commit = make_commit_request(transfer.get_tally());
+    pb::PutCommitRequest commit = make_commit_request(transfer.get_tally(), uploader.get_content_hash());
     for (pb::DataFile& file : files) *commit.add_files() = std::move(file);
     *commit.mutable_skipped() = listing.skipped;
     *commit.mutable_copied_files() = uploader.list_copied_files().get_files();

@@ -2,6 +2,7 @@
 #include <optional>
 
 #include "record/key_values.h"
+#include "record/content_hash.h"
 #include "record/order_checker.h"
 #include "record/tally.h"
 #include "worker/tasks/task_run.h"
@@ -42,10 +43,9 @@ pb::SectionResult scan_section(TaskRun& run, storage::PartitionReader::Options o
                        section.partition_index(), section.first_record(), error.what());
     }
     if (run.get_spec().scan().hashes_order()) {
-      tally.add_consecutive(buffer.get_bytes(), options.record_size, tally.record_count);
-    } else {
-      tally.add_without_ordinals(buffer.get_bytes(), options.record_size);
+      tally.ordinal_hash += record::compute_content_hash(buffer.get_bytes(), options.record_size, tally.record_count);
     }
+    tally.add_without_ordinals(buffer.get_bytes(), options.record_size);
     run.add_processed_bytes(buffer.size());
   }
   pb::SectionResult result;

@@ -1,0 +1,33 @@
+"""A comparison of input distinguishes records that end with their own CRC-32, and so all have the same CRC-32."""
+
+import zlib
+
+from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
+from harness.records import assert_same_records
+
+
+def make_records_with_crc(first_amount):
+    bodies = (str(first_amount + index).encode().ljust(96) for index in range(1000))
+    return b"".join(body + zlib.crc32(body).to_bytes(4, "little") for body in bodies)
+
+
+ORIGINAL, CORRECTED = make_records_with_crc(100), make_records_with_crc(5000)
+
+
+def test_repeated_put_notices_corrected_records(cluster, tmp_path):
+    path = tmp_path / "payments.dat"
+    arguments = ["put", "raw", path, "--job-id", "payments"]
+    path.write_bytes(ORIGINAL)
+    for _ in range(2):
+        assert cluster.run_json(*arguments, "--retry-failed")["job_id"] == "payments"
+    path.write_bytes(CORRECTED)
+    cluster.run(*arguments, expected_exit_code=EXIT_REFUSED)
+    cluster.run(*arguments, "--retry-failed")
+    assert_same_records(cluster.get_bytes("raw"), CORRECTED)
+
+
+def test_mirrored_import_rejects_different_copies(cluster):
+    for index, records in enumerate([ORIGINAL, CORRECTED]):
+        cluster.write_import_file(index, 0, "payments.dat", records)
+    arguments = ["import", "raw", "--glob", "payments.dat", "--mirrored"]
+    assert "differ in their records" in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
