@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "record/input_validation.h"
+#include "storage/files/bad_sector_search.h"
 #include "storage/files/block_checksums.h"
 #include "storage/files/buffers.h"
 #include "storage/files/file_store.h"
@@ -52,6 +53,14 @@ struct ReplicaReader::Source : std::enable_shared_from_this<Source> {
   }
   bool is_outdated() const { return find_commit_time() != commit_time; }
 
+  void record_damage(std::uint64_t start, std::uint64_t end) const {
+    if (replica.has_imported()) {
+      get_directory().get_damage_log().add_range(info.dataset_id, info.file_id);
+    } else if (!is_outdated()) {
+      get_directory().record_damage(info.dataset_id, info.file_id, start, end);
+    }
+  }
+
   struct Submission {
     // Weak, so that a read whose caller has given up does not keep its buffer while the open hangs.
     std::weak_ptr<PendingRead::State> state;
@@ -66,6 +75,8 @@ struct ReplicaReader::Source : std::enable_shared_from_this<Source> {
   void finish_opening(const OpenReplica& opened, const io::DiskResult& result);
   // Returns a callback that calls `callback` after it has verified that the imported `file` is unchanged.
   io::DiskCallback add_identity_check(std::shared_ptr<io::File> file, io::DiskCallback callback) const;
+  // Returns a callback that, after a bad sector, sets the bad_ranges of the read before it calls that of `submission`.
+  static io::DiskCallback add_bad_sector_search(Submission submission);
 
   void request_checksums(io::Disk& disk, const OpenReplica& opened) REQUIRES(mutex) {
     const std::size_t size = std::clamp<std::size_t>(opened.checksum_file_size, 1, kMaxChecksumFileSize);
@@ -118,12 +129,7 @@ struct PendingRead::State {
     } catch (const record::InvalidRecordError& error) {
       throw record::InvalidRecordError("worker {}: {}", source->replica.worker(), error.what());
     } catch (const CorruptionError&) {
-      const DataFileInfo& info = source->info;
-      if (source->replica.has_imported()) {
-        source->get_directory().get_damage_log().add_range(info.dataset_id, info.file_id);
-      } else if (!source->is_outdated()) {
-        source->get_directory().record_damage(info.dataset_id, info.file_id, start, end);
-      }
+      source->record_damage(start, end);
       rethrow_as_replica_error(source->info, source->replica);
     } catch (const Error&) {
       rethrow_as_replica_error(source->info, source->replica);
@@ -134,8 +140,14 @@ struct PendingRead::State {
     future.wait_until_ready(stop);
     std::size_t transferred_size = 0;
     // Without a file, the error is that of opening it.
-    translate_errors([&] { transferred_size = future.wait(stop); }, file ? read_offset : 0,
-                     file ? read_offset + read_size : UINT64_MAX);
+    std::uint64_t start = file ? read_offset : 0;
+    std::uint64_t end = file ? read_offset + read_size : UINT64_MAX;
+    for (const pb::ByteRange& range : bad_ranges) {
+      start = range.start();
+      end = range.end();
+      source->record_damage(start, end);
+    }
+    translate_errors([&] { transferred_size = future.wait(stop); }, start, end);
     translate_errors([&] { check_transfer(transferred_size, stop); });
   }
 
@@ -173,6 +185,8 @@ struct PendingRead::State {
   std::uint64_t read_offset = 0;
   std::size_t read_size = 0;
   MutableBytes records;
+  // Set before `future` is ready, and only if that has a bad sector.
+  std::vector<pb::ByteRange> bad_ranges;
   io::DiskFuture future;
   std::stop_source stop_source;
   std::function<void(MutableBytes, const std::stop_token&)> fill;
@@ -201,7 +215,32 @@ void ReplicaReader::Source::submit_read(Submission submission) {
   request.stop = state->stop_source.get_token();
   request.work_class = submission.work_class;
   if (root_calls) submission.callback = add_identity_check(std::move(file), std::move(submission.callback));
+  if (state->has_checksums && state->read_size > kChecksumBlockSize)
+    submission.callback = add_bad_sector_search(submission);
   submission.disk->submit(std::move(request), std::move(submission.callback));
+}
+
+io::DiskCallback ReplicaReader::Source::add_bad_sector_search(Submission submission) {
+  return [submission = std::move(submission)](const io::DiskResult& transfer) {
+    const std::shared_ptr<PendingRead::State> state = has_bad_sector(transfer) ? submission.state.lock() : nullptr;
+    if (!state) return submission.callback(transfer);
+    const Source& source = *state->source;
+    start_bad_sector_search(
+        {.disk = submission.disk,
+         .request = {.file = state->file,
+                     .offset = state->read_offset,
+                     .is_urgent = true,
+                     .stop = state->stop_source.get_token(),
+                     .work_class = submission.work_class},
+         .end_offset = state->read_offset + state->read_size,
+         .known_damage =
+             source.get_directory().get_damage_log().find_file(source.info.file_id).value_or(pb::DamagedFile()),
+         .on_done = [submission, transfer](std::vector<pb::ByteRange> ranges) {
+           if (const std::shared_ptr<PendingRead::State> read = submission.state.lock())
+             read->bad_ranges = std::move(ranges);
+           submission.callback(transfer);
+         }});
+  };
 }
 
 void ReplicaReader::Source::finish_opening(const OpenReplica& opened, const io::DiskResult& result) {

@@ -131,3 +131,19 @@ def test_same_bad_block_in_both_replicas_makes_the_dataset_unavailable(cluster):
     for command in (["verify", "data"], ["repair"], ["sort", "data", "sorted"]):
         cluster.run(*command, expected_exit_code=EXIT_FAILED)
     assert get_condition(cluster) == ("unavailable", 0)
+
+
+def test_repair_combines_replicas_whose_bad_sectors_fail_the_same_request(cluster):
+    cluster.put_bytes("data", RECORDS)
+    for index, location in enumerate(list_locations(cluster)[0]):
+        path, offset = Path(location["path"]), index * 2 * CHECKSUM_BLOCK_BYTES
+        with open(path.parents[2] / "emulation.toml", "a") as emulation_file:
+            emulation_file.write(f'unreadable_file = "{path.name}"\nunreadable_offset = {offset}\n')
+    cluster.stop()
+    cluster.start()
+    assert_same_records(cluster.get_bytes("data"), RECORDS)
+    cluster.restart("coordinator", 0)
+    assert get_condition(cluster) == ("degraded", 0)
+    cluster.run("verify", "data")
+    assert "replicas_restored" in cluster.run_json("repair")["counters"]
+    assert_same_records(cluster.get_bytes("data"), RECORDS)

@@ -57,3 +57,19 @@ def test_repair_starts_while_the_queue_is_full(start_cluster):
     # Unlike a loss, a drain fails no job, so the queue stays full.
     cluster.run("nodes", "drain", "worker-0")
     wait_until(lambda: list_repair_states(cluster), "a repair is submitted", 30)
+
+
+def test_reduced_parity_is_repaired_without_the_delay(start_cluster):
+    cluster = start_cluster(nodes=4, disks=1, failure_timeout="3s")
+    set_repair_delay(cluster, "1h")
+    put = cluster.spawn("put", "data", "-", "--parity", "--record-format", "binary")
+    wait_until(lambda: cluster.run_json("jobs", "--state", "running")["jobs"], "the put has started")
+    for worker in ("worker-2", "worker-3"):
+        cluster.run("nodes", "drain", worker)
+    put.process.stdin.write(RECORDS)
+    put.wait()
+    assert get_condition(cluster) == ("degraded", 1)
+    for worker in ("worker-2", "worker-3"):
+        cluster.run("nodes", "undrain", worker)
+    cluster.put_bytes("next", RECORDS)
+    wait_until(lambda: get_condition(cluster) == ("healthy", 2), "the next publication has triggered a repair")

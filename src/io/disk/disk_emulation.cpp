@@ -50,6 +50,8 @@ DiskEmulation parse_disk_emulation(std::string_view text, const std::filesystem:
     } else if (key == "unreadable_file") {
       if (!node.is_string()) throw InvalidInputError("{}: unreadable_file must be a string", path.string());
       emulation.unreadable_file = node.value_or(std::string());
+    } else if (key == "unreadable_offset") {
+      emulation.unreadable_offset = static_cast<std::uint64_t>(parse_number(node, key, 1e15, path));
     } else {
       throw InvalidInputError("{}: unknown key {}", path.string(), key.str());
     }
@@ -70,6 +72,7 @@ void write_disk_emulation(const std::filesystem::path& path, const DiskEmulation
   text << fmt::format("bytes_per_second = {}\nseek_seconds = {}\nfault = \"{}\"\n", emulation.bytes_per_second,
                       emulation.seek_seconds, kFaultNames.at(static_cast<std::size_t>(emulation.fault)));
   if (!emulation.unreadable_file.empty()) text << toml::table{{"unreadable_file", emulation.unreadable_file}} << '\n';
+  if (emulation.unreadable_offset) text << "unreadable_offset = " << *emulation.unreadable_offset << '\n';
   write_file_atomically(path, text.str());
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -25,11 +26,13 @@ enum class DiskFault : std::uint8_t {
 //   seek_seconds = 0.008
 //   fault = "none"               # or "io_error", "no_space", "hang", "write_error"
 //   unreadable_file = "part-3"   # reads of files with this name fail with EIO
+//   unreadable_offset = 4096     # only those that include this byte
 struct DiskEmulation {
   double bytes_per_second = 0;
   double seek_seconds = 0;
   DiskFault fault = DiskFault::kNone;
   std::string unreadable_file;
+  std::optional<std::uint64_t> unreadable_offset;
 
   bool operator==(const DiskEmulation&) const = default;
 };

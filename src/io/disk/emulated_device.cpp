@@ -92,7 +92,9 @@ DiskEmulation EmulatedDevice::apply_fault(const DiskOperation& operation, const 
   const bool has_io_error = emulation.fault == DiskFault::kIoError ||
                             (emulation.fault == DiskFault::kWriteError && is_write) ||
                             (is_read && !emulation.unreadable_file.empty() &&
-                             operation.request.file->get_path().filename() == emulation.unreadable_file);
+                             operation.request.file->get_path().filename() == emulation.unreadable_file &&
+                             emulation.unreadable_offset.value_or(operation.request.offset) - operation.request.offset <
+                                 operation.request.get_size());
   if (has_io_error || (emulation.fault == DiskFault::kNoSpace && is_write)) {
     throw_io_error(has_io_error ? EIO : ENOSPC,
                    fmt::format("emulated fault on {} at offset={}", operation.request.file->get_path().string(),
