@@ -925,6 +925,7 @@ components:
         name: {type: string}
         state: {type: string, enum: [up, down, draining, drained]}
         remaining_datasets: {type: array, items: {type: string}, description: Those whose files a draining worker cannot delete yet.}
+        dependent_datasets: {type: array, items: {type: string}, description: Those of them that keep their files on the worker until a repair succeeds.}
         remaining_exports: {type: array, items: {type: string}, description: "The export directories that a draining worker has files of, and `(unknown: REASON)` for each that it cannot read."}
         remaining_jobs: {type: array, items: {type: string}, description: The unfinished jobs that may have written files to a draining worker.}
         is_deleting: {type: boolean, description: A draining worker has not confirmed the latest deletion yet.}
