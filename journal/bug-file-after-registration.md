@@ -5,11 +5,13 @@
 **Symptom.** A worker returned with a running round after twelve datasets had been abandoned or removed, and the history
 ended with a leftover.
 
-**Cause.** An inventory lacks unfinished files, and only the eight newest tombstones were repeated. Real workers also
-report new files in their heartbeats, which the simulated ones do not, so this was not shown with real processes.
+**Cause.** The simulation's model was incomplete. An inventory lacks unfinished files, so a real worker reports each
+dataset that gains a file in its heartbeats, and gets its tombstone then. The simulated workers did not. They relied on
+the eight newest tombstones, which the leader repeated at each registration.
 
-**Fix.** The 64 newest tombstones are repeated.
+**Fix.** The simulated workers report `changed_datasets`, and the leader repeats no tombstone without such a report or an
+inventory. The first fix had only raised the number to 64.
 
-**Cost.** Up to 56 more small messages for each registration.
+**Cost.** None.
 
-**Tests.** `PromisesHoldAndEveryRecoveryPathRuns/two_hop`.
+**Tests.** `PromisesHoldAndEveryRecoveryPathRuns`.

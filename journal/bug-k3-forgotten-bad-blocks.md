@@ -7,11 +7,11 @@
 **Cause.** The damage log existed only in memory.
 
 **Fix.** The worker stores each entry in a `.bad` file beside the data, so that it moves with the disk and outlasts a
-restore of the catalog. A full or read-only disk cannot store it, so the leader also keeps bad blocks through a worker's
-restart. A restart was the only way to clear a wrong mark; [a repair does that](bug-b-14-intact-replicas-marked.md).
+restore of the catalog. A full or read-only disk cannot store it, so the leader also stores bad blocks in the worker's
+record in the catalog. The first fix kept them only in the leader's memory, which a failover erased. A restart was the only way to clear a wrong mark; [a repair does that](bug-b-14-intact-replicas-marked.md).
 
-**Cost.** Two syncs for each new range. On a full or read-only disk, damage is still forgotten if the worker restarts
-and the leader changes before the repair.
+**Cost.** Two syncs for each new range. The leader rewrites the worker's record with its next tick. A restored
+backup brings back the marks of its time, until a repair has read those replicas.
 
-**Tests.** `test_damage_that_get_has_met_outlasts_a_restart_of_all_processes` and `test_rm_deletes_the_damage_file` in
-test_known_damage.py.
+**Tests.** `test_damage_that_get_has_met_outlasts_a_restart_of_all_processes`,
+`test_bad_block_on_a_read_only_disk_stays_known` and `test_rm_deletes_the_damage_file` in test_known_damage.py.

@@ -7,8 +7,14 @@ elsewhere. A repetition exits with 0.
 
 **Cause.** It reports the outcome of its repair, which covers whole datasets.
 
-**Fix.** None; the bug is open. Ignoring the failure if `remaining_datasets` is empty did not work, because that list
-includes copies that only await their deletion. The API would have to tell these apart.
+**Fix.** A node's status has `dependent_datasets`: those that list the worker, or keep surplus files on it. If the repair
+fails, the command repeats it without the unavailable datasets, and fails if that does. The unavailable ones fail it
+only if one of them depends on the worker.
 
-**Test.** `test_retirement_succeeds_although_another_worker_has_lost_a_file` in test_drained_state.py is an expected
-failure.
+Ignoring the failure if `remaining_datasets` is empty did not work, because that list includes copies that only await
+their deletion.
+
+**Cost.** A second repair job after such a failure.
+
+**Tests.** `test_retirement_succeeds_although_another_worker_has_lost_a_file`, and the two that follow it in
+test_drained_state.py.

@@ -174,7 +174,6 @@ def test_shared_import_gets_a_reader_for_a_removed_worker(start_cluster):
     wait_until(lambda: get_condition(cluster) == ("healthy", 2), "each file has three readers", 30)
 
 
-@pytest.mark.xfail(strict=True, reason="`nodes retire` reports the outcome of its repair, which covers whole datasets")
 def test_retirement_succeeds_although_another_worker_has_lost_a_file(cluster):
     cluster.put_bytes("data", RECORDS, "--replicas", 1)
     cluster.kill_workers_and_wait(0)
@@ -182,6 +181,26 @@ def test_retirement_succeeds_although_another_worker_has_lost_a_file(cluster):
     assert list_data_files(cluster, 1) == []
     cluster.start()
     assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+def test_retirement_ends_while_a_dataset_with_parity_is_unavailable(start_cluster):
+    cluster = start_cluster(nodes=7, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS * 5, "--parity")
+    cluster.kill_workers_and_wait(0, 1, 2)
+    assert get_condition(cluster)[0] == "unavailable"
+    exit_code = cluster.run("nodes", "retire", "worker-3", expected_exit_code=None).exit_code
+    assert exit_code == (EXIT_FAILED if list_data_files(cluster, 3) else 0)
+    cluster.start()
+    cluster.kill("worker", 3)
+    assert_same_records(cluster.get_bytes("data"), RECORDS * 5)
+
+
+def test_loss_elsewhere_does_not_hide_that_another_dataset_needs_the_worker(cluster):
+    cluster.put_bytes("lost", RECORDS, "--replicas", 1)
+    cluster.put_bytes("data", RECORDS)
+    cluster.kill_workers_and_wait(0)
+    error = cluster.run("nodes", "retire", "worker-1", expected_exit_code=EXIT_FAILED).stderr
+    assert "could not be repaired: dataset data" in error
 
 
 def test_retirement_deletes_a_data_file_without_checksums(cluster):

@@ -45,10 +45,7 @@ def test_damage_that_get_has_met_outlasts_a_restart_of_all_processes(cluster, da
     assert_same_records(cluster.get_bytes("data"), RECORDS)
 
 
-FORGETS_DAMAGE = pytest.mark.xfail(strict=True, reason="only the memory of the worker and of the leader has the mark")
-
-
-@pytest.mark.parametrize("has_failover", [False, pytest.param(True, marks=FORGETS_DAMAGE)])
+@pytest.mark.parametrize("has_failover", [False, True])
 def test_bad_block_on_a_read_only_disk_stays_known(cluster, has_failover):
     with use_disk_images(cluster, [cluster.list_disks(0)[0]]) as (image,):
         cluster.put_bytes("data", RECORDS)

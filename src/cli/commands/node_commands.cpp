@@ -52,25 +52,44 @@ void refuse_unwritable_disks(const pb::NodeStatus& node) {
   }
 }
 
-void repair_remaining_datasets(Context& context, const pb::NodeStatus& node) {
+pb::JobStatus run_repair(Context& context, const std::set<std::string>& names) {
   pb::JobRequest request;
-  *request.mutable_repair()->mutable_datasets() = node.remaining_datasets();
-  const pb::JobStatus repair = follow_job(context, context.get_api().submit_job(prepare_submission(request)));
-  if (repair.state() != pb::JobStatus::succeeded) report_job(context, repair);
+  request.mutable_repair()->mutable_datasets()->Add(names.begin(), names.end());
+  return follow_job(context, context.get_api().submit_job(prepare_submission(request)));
+}
+
+// Returns the repair if only unavailable datasets have made it fail, which may have lost their files elsewhere. Throws
+// the error of any other failure.
+std::optional<pb::JobStatus> repair_remaining_datasets(Context& context, const pb::NodeStatus& node) {
+  std::set<std::string> names(node.remaining_datasets().begin(), node.remaining_datasets().end());
+  pb::JobStatus repair = run_repair(context, names);
+  if (repair.state() == pb::JobStatus::succeeded) return std::nullopt;
+  const pb::DatasetList list = context.get_api().list_datasets();
+  for (const pb::DatasetStatus& dataset : list.datasets()) {
+    if (dataset.health() == pb::DatasetStatus::unavailable) names.erase(dataset.name());
+  }
+  if (repair.state() != pb::JobStatus::failed || std::ssize(names) == node.remaining_datasets_size())
+    report_job(context, repair);
+  if (names.empty()) return repair;
+  const pb::JobStatus second_repair = run_repair(context, names);
+  if (second_repair.state() != pb::JobStatus::succeeded) report_job(context, second_repair);
+  return repair;
 }
 
 void retire_node(Context& context, const std::string& worker) {
   constexpr Seconds kPollInterval{0.25};
   context.get_api().drain_node(worker);
   std::optional<int> repaired_job_count;
+  std::optional<pb::JobStatus> failed_repair;
   for (std::string reported_message;; sleep_for(kPollInterval, {})) {
     const pb::NodeStatus node = get_node_status(context, worker);
     // Each job that has ended since the latest repair may have published files on the worker.
     if (!node.remaining_datasets().empty() && repaired_job_count != node.remaining_jobs_size()) {
       repaired_job_count = node.remaining_jobs_size();
-      repair_remaining_datasets(context, node);
+      failed_repair = repair_remaining_datasets(context, node);
       continue;
     }
+    if (failed_repair && !node.dependent_datasets().empty()) report_job(context, *failed_repair);
     check_draining_node(worker, node);
     if (node.state() == pb::NodeStatus::drained && !node.is_deleting()) return refuse_unwritable_disks(node);
     std::string message;

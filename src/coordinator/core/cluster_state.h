@@ -19,7 +19,7 @@ struct ClusterState {
         membership(term, take_catalog_entries<pb::WorkerRecord>(entries, kWorkerPrefix)),
         clients(term, membership, take_catalog_entries<pb::ClientStatus>(entries, kClientPrefix)),
         tasks(membership),
-        collector(term, membership, take_catalog_entries<pb::Tombstone>(entries, kTombstonePrefix)),
+        collector(term, membership, entries),
         datasets(term, membership, tasks, collector, entries),
         space(membership.get_workers()),
         exports(term, membership, tasks, entries),

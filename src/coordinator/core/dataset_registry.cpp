@@ -15,10 +15,8 @@ bool has_outdated_reader(const std::shared_ptr<Dataset>& dataset) {
   return dataset.use_count() > 1 + dataset->count_current_readers();
 }
 
-// Damage without a position, such as a missing file, does not count.
-bool has_bad_blocks(const WorkerInfo& worker, std::uint64_t file_id) {
-  const auto damage = worker.damaged_files.find(file_id);
-  return damage != worker.damaged_files.end() && !storage::is_range_damaged(damage->second, UINT64_MAX - 1, UINT64_MAX);
+bool has_corrupt_partition(const Dataset& dataset) {
+  return std::ranges::any_of(dataset.get_manifest()->partitions(), &pb::Partition::is_corrupt);
 }
 
 }  // namespace
@@ -42,7 +40,20 @@ DatasetRegistry::DatasetRegistry(TermState& term, Membership& membership, TaskDi
     datasets_[dataset->get_id()] = dataset;
     if (!retired_ids_.contains(dataset->get_id())) ids_by_name_[dataset->get_header().name()] = dataset->get_id();
   }
+  clear_unlisted_damage();
   update_conditions();
+}
+
+// The previous leader may have committed the removal of a replica, but not the record of its worker.
+void DatasetRegistry::clear_unlisted_damage() {
+  for (const auto& [name, worker] : membership_.get_workers()) {
+    for (const auto& [file_id, damage] : std::map(worker.damaged_files)) {
+      const DatasetPin dataset = find_by_id(damage.dataset_id());
+      const pb::DataFile* file = dataset ? dataset->find_file(file_id) : nullptr;
+      if (file == nullptr || std::ranges::count(file->replicas(), name, &pb::Replica::worker) == 0)
+        membership_.set_replica_bad(name, file_id, false);
+    }
+  }
 }
 
 DatasetPin DatasetRegistry::get_by_name(const std::string& name) const {
@@ -110,6 +121,21 @@ std::set<std::string> DatasetRegistry::list_remaining_datasets(const std::string
     const bool may_read_imported_file =
         !header.has_checksum() && header.placement_version() > 0 && has_outdated_reader(dataset);
     if (is_listed || has_surplus || may_read_imported_file) names.insert(header.name());
+  }
+  return names;
+}
+
+std::set<std::string> DatasetRegistry::list_dependent_datasets(const std::string& worker) const {
+  std::set<std::string> names;
+  if (membership_.is_awaiting_workers()) return names;
+  for (const auto& [dataset_id, dataset] : datasets_) {
+    if (dataset->is_condition_pending(membership_)) continue;
+    const auto surplus = surplus_replicas_.find(dataset_id);
+    if (dataset->get_condition(membership_).needed_draining_workers.contains(worker) ||
+        (surplus != surplus_replicas_.end() && surplus->second.has_files(worker) &&
+         (has_corrupt_partition(*dataset) || surplus->second.has_needed_files(worker, *dataset, membership_)))) {
+      names.insert(dataset->get_header().name());
+    }
   }
   return names;
 }
@@ -217,9 +243,7 @@ void DatasetRegistry::stage_surplus_deletions() {
     }
     // A reader may use an earlier placement, and a repair may be about to list a surplus replica again.
     // A partition that was rebuilt from wrong parity has its only intact files among the surplus ones.
-    const bool may_delete =
-        !has_outdated_reader(dataset) &&
-        (surplus.is_empty() || std::ranges::none_of(dataset->get_manifest()->partitions(), &pb::Partition::is_corrupt));
+    const bool may_delete = !has_outdated_reader(dataset) && (surplus.is_empty() || !has_corrupt_partition(*dataset));
     PendingConfirmation& pending = confirmations_[dataset_id];
     if (!may_delete) pending.deletable_files.clear();
     if (pending.confirmation && pending.confirmation->has_succeeded()) {
@@ -320,7 +344,7 @@ void DatasetRegistry::reconcile_inventory(const pb::Registration& registration) 
         has_moved_file |= *disk_index != held.replica->disk_index();
         // Its disk may have been unmounted. The caller marks the reported damage again. Bad blocks stay known in any
         // case, because a full or read-only disk cannot store them.
-        if (!held.replica->has_imported() && !has_bad_blocks(membership_.get_workers().at(worker), held.file_id))
+        if (!held.replica->has_imported() && !membership_.get_workers().at(worker).has_bad_blocks(held.file_id))
           membership_.set_replica_bad(worker, held.file_id, false);
       } else {
         // The first call drops any damaged ranges, outside which the file would still count.

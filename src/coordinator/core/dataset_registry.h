@@ -37,6 +37,8 @@ class DatasetRegistry {
   // Returns the names of the datasets that list a draining worker, have surplus files on it, or have a reader that may
   // still use it.
   std::set<std::string> list_remaining_datasets(const std::string& worker) const;
+  // Returns those of them that are known to keep their files on the worker until a repair succeeds.
+  std::set<std::string> list_dependent_datasets(const std::string& worker) const;
   // Defers all large datasets but the newest few, and advances their updates. Call it on each tick.
   void update_conditions();
   // Counts the publications of this term.
@@ -69,6 +71,7 @@ class DatasetRegistry {
     std::set<std::uint64_t> found_file_ids;
   };
 
+  void clear_unlisted_damage();
   void add_surplus_files(const std::string& worker, const pb::StoredDataset& stored);
   void stage_disk_indexes(Dataset& dataset, const Inventory& inventory);
   void stage_needed_replicas(Dataset& dataset, const SurplusReplicas& surplus);

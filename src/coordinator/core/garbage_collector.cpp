@@ -5,8 +5,7 @@
 namespace pipesort::coordinator {
 namespace {
 
-// An inventory lacks the files that are still being written, so the newest tombstones are repeated to every worker.
-constexpr std::size_t kRepeatedTombstoneCount = 64;
+constexpr std::uint64_t kTombstonesPerBatch = 1000;
 // Released tasks free their runs without a confirmation, and the next heartbeat reports the space.
 constexpr double kMinReclaimSeconds = 2.5;
 constexpr double kMaxReclaimSeconds = 60;
@@ -20,31 +19,43 @@ pb::DatasetCommand make_command(std::uint64_t dataset_id, pb::DatasetCommand::Ac
 
 }  // namespace
 
-GarbageCollector::GarbageCollector(TermState& term, Membership& membership, std::vector<pb::Tombstone> tombstones)
+GarbageCollector::GarbageCollector(TermState& term, Membership& membership, catalog::CatalogEntries& entries)
     : term_(term), membership_(membership) {
-  std::ranges::sort(tombstones, {}, &pb::Tombstone::sequence);
-  for (pb::Tombstone& tombstone : tombstones) {
-    tombstone_order_.push_back(tombstone.command().dataset_id());
-    tombstones_[tombstone_order_.back()] = std::move(tombstone);
+  for (pb::TombstoneBatch& batch : take_catalog_entries<pb::TombstoneBatch>(entries, kTombstoneBatchPrefix)) {
+    for (const std::uint64_t id : batch.removed_dataset_ids()) actions_[id] = pb::DatasetCommand::remove;
+    for (const std::uint64_t id : batch.abandoned_dataset_ids()) actions_[id] = pb::DatasetCommand::abandon;
+    if (batch.index() >= last_batch_.index()) last_batch_ = std::move(batch);
   }
+  for (pb::Tombstone& tombstone : take_catalog_entries<pb::Tombstone>(entries, kTombstonePrefix)) {
+    actions_[tombstone.command().dataset_id()] = tombstone.command().action();
+    recent_tombstones_.push_back(std::move(tombstone));
+  }
+  std::ranges::sort(recent_tombstones_, {}, &pb::Tombstone::sequence);
 }
 
 void GarbageCollector::stage_tombstone(std::uint64_t dataset_id, pb::DatasetCommand::Action action) {
   pb::Tombstone tombstone;
-  tombstone.set_sequence(tombstone_order_.empty() ? 1 : tombstones_.at(tombstone_order_.back()).sequence() + 1);
+  tombstone.set_sequence(recent_tombstones_.empty() ? 1 : recent_tombstones_.back().sequence() + 1);
   *tombstone.mutable_command() = make_command(dataset_id, action);
   term_.catalog.put(make_catalog_key(kTombstonePrefix, dataset_id), tombstone);
   term_.catalog.run_after_commit([this, command = tombstone.command()] {
     for (const auto& entry : membership_.get_workers()) send_command(entry.first, command);
   });
-  tombstones_[dataset_id] = std::move(tombstone);
-  tombstone_order_.push_back(dataset_id);
-  // A worker that is down may have missed any of them.
-  const auto is_down = [](const auto& entry) { return !entry.second.is_live; };
-  if (std::ranges::any_of(membership_.get_workers(), is_down)) return;
-  for (; tombstone_order_.size() > term_.options.max_tombstone_count; tombstone_order_.pop_front()) {
-    term_.catalog.erase(make_catalog_key(kTombstonePrefix, tombstone_order_.front()));
-    tombstones_.erase(tombstone_order_.front());
+  actions_[dataset_id] = action;
+  recent_tombstones_.push_back(std::move(tombstone));
+  stage_batches();
+}
+
+void GarbageCollector::stage_batches() {
+  for (; recent_tombstones_.size() > term_.options.max_tombstone_count; recent_tombstones_.pop_front()) {
+    const pb::DatasetCommand& command = recent_tombstones_.front().command();
+    const std::uint64_t batch_index = recent_tombstones_.front().sequence() / kTombstonesPerBatch;
+    if (batch_index != last_batch_.index()) last_batch_.Clear();
+    last_batch_.set_index(batch_index);
+    command.action() == pb::DatasetCommand::remove ? last_batch_.add_removed_dataset_ids(command.dataset_id())
+                                                   : last_batch_.add_abandoned_dataset_ids(command.dataset_id());
+    term_.catalog.put(make_catalog_key(kTombstoneBatchPrefix, batch_index), last_batch_);
+    term_.catalog.erase(make_catalog_key(kTombstonePrefix, command.dataset_id()));
   }
 }
 
@@ -68,23 +79,21 @@ void GarbageCollector::stage_discard(const DiskId& disk, std::uint64_t dataset_i
 }
 
 void GarbageCollector::repeat_tombstone(const std::string& worker, std::uint64_t dataset_id) {
-  const auto entry = tombstones_.find(dataset_id);
-  if (entry == tombstones_.end()) return;
-  term_.catalog.run_after_commit([this, worker, command = entry->second.command()] { send_command(worker, command); });
+  const auto entry = actions_.find(dataset_id);
+  if (entry == actions_.end()) return;
+  term_.catalog.run_after_commit(
+      [this, worker, command = make_command(dataset_id, entry->second)] { send_command(worker, command); });
 }
 
 void GarbageCollector::reconcile_inventory(const pb::Registration& registration,
                                            const std::function<DatasetPin(std::uint64_t)>& find_dataset) {
   unsettled_commands_.erase(registration.worker());
   std::map<std::uint64_t, pb::DatasetCommand> commands;
-  const std::size_t repeated_count = std::min(kRepeatedTombstoneCount, tombstone_order_.size());
-  for (std::size_t index = tombstone_order_.size() - repeated_count; index < tombstone_order_.size(); ++index) {
-    commands[tombstone_order_[index]] = tombstones_.at(tombstone_order_[index]).command();
-  }
+  // A file that is still being written is not in the inventory. A heartbeat reports it, for repeat_tombstone().
   for (const pb::StoredDataset& stored : registration.datasets()) {
     const std::uint64_t dataset_id = stored.dataset_id();
-    if (const auto entry = tombstones_.find(dataset_id); entry != tombstones_.end()) {
-      commands[dataset_id] = entry->second.command();
+    if (const auto entry = actions_.find(dataset_id); entry != actions_.end()) {
+      commands[dataset_id] = make_command(dataset_id, entry->second);
     } else if (!stored.published() && find_dataset(dataset_id)) {
       commands[dataset_id] = make_command(dataset_id, pb::DatasetCommand::publish);
       commands[dataset_id].set_keeps_files(true);

@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "coordinator/core/dataset.h"
 
@@ -14,7 +13,8 @@ namespace pipesort::coordinator {
 // so a dataset that the catalog does not know is left alone.
 class GarbageCollector {
  public:
-  GarbageCollector(TermState& term, Membership& membership, std::vector<pb::Tombstone> tombstones);
+  // Takes its entries out of `entries`.
+  GarbageCollector(TermState& term, Membership& membership, catalog::CatalogEntries& entries);
 
   // Stages a tombstone, and tells the workers after the commit. `action` is `abandon` or `remove`.
   void stage_tombstone(std::uint64_t dataset_id, pb::DatasetCommand::Action action);
@@ -43,13 +43,16 @@ class GarbageCollector {
     double sent_seconds = 0;
   };
 
+  void stage_batches();
   void send_command(const std::string& worker, const pb::DatasetCommand& command);
 
   TermState& term_;
   Membership& membership_;
-  std::map<std::uint64_t, pb::Tombstone> tombstones_;
-  // Dataset IDs of the tombstones, oldest first.
-  std::deque<std::uint64_t> tombstone_order_;
+  // Of all tombstones, by dataset ID. None is ever dropped, because a disk may return after any number of deletions.
+  std::map<std::uint64_t, pb::DatasetCommand::Action> actions_;
+  // Those that are in no batch, oldest first.
+  std::deque<pb::Tombstone> recent_tombstones_;
+  pb::TombstoneBatch last_batch_;
   // The commands that each worker has not confirmed, oldest first.
   std::map<std::string, std::deque<UnsettledCommand>> unsettled_commands_;
   double last_command_seconds_ = 0;

@@ -67,6 +67,10 @@ Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& rec
     }
     sessions_[record.name()].superseded_incarnations.assign(record.superseded_incarnations().begin(),
                                                             record.superseded_incarnations().end());
+    for (const pb::DamagedFile& file : record.damaged_files()) {
+      worker.bad_file_ids.insert(file.file_id());
+      worker.damaged_files[file.file_id()] = file;
+    }
     if (record.is_live()) awaited_names_.insert(record.name());
   }
 }
@@ -283,6 +287,9 @@ void Membership::stage_changed_records() {
       pb::WorkerRecord record = make_record(entry->second, is_awaited(name));
       const std::deque<std::uint64_t>& superseded = sessions_.at(name).superseded_incarnations;
       record.mutable_superseded_incarnations()->Add(superseded.begin(), superseded.end());
+      for (const auto& [file_id, file] : entry->second.damaged_files) {
+        if (entry->second.has_bad_blocks(file_id)) *record.add_damaged_files() = file;
+      }
       term_.catalog.put(key, record);
     } else {
       term_.catalog.erase(key);
@@ -358,13 +365,14 @@ void Membership::set_replica_bad(const std::string& name, std::uint64_t file_id,
   if (is_bad ? bad_file_ids.insert(file_id).second : bad_file_ids.erase(file_id) > 0) ++version_;
   if (is_bad) return;
   entry->second.import_failures.erase(file_id);
+  if (entry->second.has_bad_blocks(file_id)) changed_names_.insert(name);
   entry->second.damaged_files.erase(file_id);
 }
 
 bool Membership::record_damage(const std::string& name, const pb::DamagedFile& file) {
   WorkerInfo& worker = get_worker(name);
   worker.bad_file_ids.insert(file.file_id());
-  ++version_;
+  mark_changed(name);
   return worker.damaged_files.insert_or_assign(file.file_id(), file).second;
 }
 

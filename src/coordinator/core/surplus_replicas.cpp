@@ -88,6 +88,17 @@ SurplusReplicas::FileIdsByDisk SurplusReplicas::list_deletable_files(const Datas
   return deletable_files;
 }
 
+bool SurplusReplicas::has_needed_files(const std::string& worker, const Dataset& dataset,
+                                       const Membership& membership) const {
+  for (const auto& [disk, files] : file_ids_by_disk_) {
+    if (disk.first != worker) continue;
+    for (const auto& [file_id, state] : files) {
+      if (!is_superfluous(dataset, file_id, membership.get_workers().at(worker), membership)) return true;
+    }
+  }
+  return false;
+}
+
 std::optional<pb::Manifest> SurplusReplicas::list_needed_replicas(const Dataset& dataset,
                                                                   const Membership& membership) const {
   std::map<std::uint64_t, pb::DataFile> changed_files;

@@ -33,6 +33,8 @@ class SurplusReplicas {
   // Returns the files that the dataset does not need if its usable replicas exist, which the caller has to confirm.
   // Call remove_outdated_files() first.
   FileIdsByDisk list_deletable_files(const Dataset& dataset, const Membership& membership) const;
+  // Returns whether list_deletable_files() leaves out some file of the worker.
+  bool has_needed_files(const std::string& worker, const Dataset& dataset, const Membership& membership) const;
   // A report that was under way may add the file again, but only as kSuspect.
   void mark_discarded(const DiskId& disk, std::uint64_t file_id);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <string_view>
 
+#include "storage/files/damage_log.h"
+
 namespace pipesort::coordinator {
 
 bool WorkerInfo::is_disk_usable(std::size_t disk_index) const {
@@ -21,6 +23,11 @@ std::vector<std::uint32_t> WorkerInfo::list_writable_disks(const DiskIdSet& full
 const ImportFailure* WorkerInfo::find_import_failure(std::uint64_t file_id) const {
   const auto entry = import_failures.find(file_id);
   return entry == import_failures.end() ? nullptr : &entry->second;
+}
+
+bool WorkerInfo::has_bad_blocks(std::uint64_t file_id) const {
+  const auto damage = damaged_files.find(file_id);
+  return damage != damaged_files.end() && !storage::is_range_damaged(damage->second, UINT64_MAX - 1, UINT64_MAX);
 }
 
 bool WorkerInfo::accepts_data() const {

@@ -64,6 +64,8 @@ struct WorkerInfo {
   std::vector<std::uint32_t> list_writable_disks(const DiskIdSet& full_disks) const;
   // Returns null if `import_failures` has no such file.
   const ImportFailure* find_import_failure(std::uint64_t file_id) const;
+  // Damage without a position, such as a missing file, does not count.
+  bool has_bad_blocks(std::uint64_t file_id) const;
   // Live, not draining, and with at least one usable disk that is not stalled.
   bool accepts_data() const;
 };

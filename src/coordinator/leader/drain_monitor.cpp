@@ -95,6 +95,8 @@ std::set<std::string> DrainMonitor::list_remaining_exports(const std::string& wo
 void DrainMonitor::fill_node_status(const WorkerInfo& worker, pb::NodeStatus& status) const {
   for (const std::string& name : cluster_.datasets.list_remaining_datasets(worker.name))
     status.add_remaining_datasets(name);
+  for (const std::string& name : cluster_.datasets.list_dependent_datasets(worker.name))
+    status.add_dependent_datasets(name);
   const auto earlier = earlier_job_ids_.find(worker.name);
   for (const std::string& job_id : list_writing_jobs()) {
     if (earlier == earlier_job_ids_.end() || earlier->second.contains(job_id)) status.add_remaining_jobs(job_id);

@@ -22,6 +22,7 @@ inline constexpr std::string_view kDatasetPrefix = "dataset/";
 inline constexpr std::string_view kRetiredPrefix = "retired/";
 inline constexpr std::string_view kRemovalPrefix = "removal/";
 inline constexpr std::string_view kTombstonePrefix = "tombstone/";
+inline constexpr std::string_view kTombstoneBatchPrefix = "tombstone_batch/";
 inline constexpr std::string_view kLeasePrefix = "lease/";
 inline constexpr std::string_view kClientPrefix = "client/";
 

@@ -52,8 +52,9 @@ struct CoordinatorOptions {
   bool measures_network = false;
   double lease_ttl_seconds = 60;
   std::uint32_t max_round_count = 16;
-  // The oldest finished jobs and tombstones beyond these counts are deleted from the catalog.
+  // The oldest finished jobs beyond this count are deleted from the catalog.
   std::size_t max_finished_job_count = 1000;
+  // Older tombstones are stored in batches.
   std::size_t max_tombstone_count = 10000;
 };
 

@@ -18,6 +18,16 @@ void set_failure(pb::TaskReport& report, const pb::TaskFailure& failure) {
   *report.mutable_failure() = failure;
 }
 
+pb::StoredDataset describe_dataset(std::uint64_t dataset_id, std::uint32_t disk_index,
+                                   const ModelDisk::Directory& directory) {
+  pb::StoredDataset stored;
+  stored.set_dataset_id(dataset_id);
+  stored.set_disk_index(disk_index);
+  stored.set_published(directory.is_published);
+  stored.mutable_file_ids()->Add(directory.file_ids.begin(), directory.file_ids.end());
+  return stored;
+}
+
 }  // namespace
 
 ModelWorker::ModelWorker(World& world, std::size_t worker_index, std::size_t disk_count)
@@ -35,6 +45,7 @@ void ModelWorker::stop_process() {
   tasks_.clear();
   deleted_dataset_ids_.clear();
   settled_dataset_ids_.clear();
+  for (ModelDisk& disk : disks) disk.changed_dataset_ids.clear();
 }
 
 void ModelWorker::fill_disks(google::protobuf::RepeatedPtrField<pb::DiskStatus>& statuses) const {
@@ -69,11 +80,7 @@ pb::WorkerMessage ModelWorker::make_registration() {
     rates.set_write_bytes_per_second(world_.disk_bytes_per_second);
     if (disks[disk_index].has_failed) continue;
     for (const auto& [dataset_id, directory] : disks[disk_index].datasets) {
-      pb::StoredDataset& stored = *registration.add_datasets();
-      stored.set_dataset_id(dataset_id);
-      stored.set_disk_index(disk_index);
-      stored.set_published(directory.is_published);
-      stored.mutable_file_ids()->Add(directory.file_ids.begin(), directory.file_ids.end());
+      *registration.add_datasets() = describe_dataset(dataset_id, disk_index, directory);
     }
   }
   for (auto& [task_id, task] : tasks_) fill_report(task, /*is_first_report=*/true, *registration.add_tasks());
@@ -91,6 +98,13 @@ std::optional<pb::WorkerMessage> ModelWorker::make_heartbeat() {
   heartbeat.set_delay_seconds(static_cast<float>(delay_seconds));
   *heartbeat.mutable_load() = load.measure_load(world_.seconds, get_round_phase() ? world_.disk_bytes_per_second : 0);
   fill_disks(*heartbeat.mutable_disks());
+  for (std::uint32_t disk_index = 0; disk_index < disks.size(); ++disk_index) {
+    ModelDisk& disk = disks[disk_index];
+    for (const std::uint64_t dataset_id : std::exchange(disk.changed_dataset_ids, {})) {
+      if (disk.has_failed || !disk.datasets.contains(dataset_id)) continue;
+      *heartbeat.add_changed_datasets() = describe_dataset(dataset_id, disk_index, disk.datasets.at(dataset_id));
+    }
+  }
   for (const std::uint64_t dataset_id : std::exchange(settled_dataset_ids_, {})) {
     heartbeat.add_settled_dataset_ids(dataset_id);
   }
@@ -170,6 +184,7 @@ void ModelWorker::apply_command(const pb::DatasetCommand& command) {
       return true;
     });
     directory.is_published = true;
+    disk.changed_dataset_ids.insert(dataset_id);
   }
 }
 
@@ -307,6 +322,7 @@ bool ModelWorker::write_file(std::uint32_t disk_index, std::uint64_t dataset_id,
   ModelDisk& disk = disks.at(disk_index);
   if (disk.has_failed || are_writes_failing || deleted_dataset_ids_.contains(dataset_id)) return false;
   disk.datasets[dataset_id].file_ids.insert(file_id);
+  disk.changed_dataset_ids.insert(dataset_id);
   disk.corrupt_file_ids.erase(file_id);
   return true;
 }

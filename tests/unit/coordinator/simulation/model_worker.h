@@ -18,6 +18,8 @@ struct ModelDisk {
   };
 
   std::map<std::uint64_t, Directory> datasets;
+  // They have gained a file or the published marker since the last heartbeat.
+  std::set<std::uint64_t> changed_dataset_ids;
   std::set<std::uint64_t> corrupt_file_ids;
   bool has_failed = false;
   std::uint64_t available_bytes = std::uint64_t{1} << 40;
