@@ -1,8 +1,8 @@
 #include "client/upload.h"
 
 #include <algorithm>
-#include <atomic>
 #include <deque>
+#include <numeric>
 #include <set>
 
 #include "client/api_client.h"
@@ -28,6 +28,8 @@ namespace {
 
 constexpr Seconds kKeepAliveInterval{0.5};
 constexpr std::uint64_t kMaxFilesPerAllocation = 4096;
+// Each round writes the files that have lost all of their replicas in the previous one.
+constexpr int kMaxUploadRoundCount = 4;
 // One is filled while the other is on its way to the disks.
 constexpr std::size_t kBuffersPerStream = 2;
 // A written file holds no buffer, but its commit passes its disk's queue three more times: for the checksum file, the
@@ -93,12 +95,16 @@ class Uploader {
     stream_count_ = kTransferMemoryBytes / (kBuffersPerStream * round_up(max_block_bytes, kIoAlignment));
     const std::optional<std::uint64_t> total_size = get_total_size(inputs_);
     total_size ? upload_in_parallel(*total_size / layout_.record_size, stop) : upload_sequentially(stop);
-    finish_oldest_files(/*max_unfinished_count=*/0, stop);
     return std::move(files_);
   }
 
   // These require a finished upload().
-  std::uint64_t get_content_hash() const { return content_hash_; }
+  // The ordinal_hash of the result is the content hash.
+  record::Tally get_tally() const {
+    record::Tally total;
+    for (const record::Tally& tally : tallies_) total += tally;
+    return total;
+  }
   storage::CopiedFileList list_copied_files() const {
     storage::CopiedFileList list;
     for (std::size_t index = 0; index < input_record_counts_.size(); ++index) {
@@ -124,6 +130,8 @@ class Uploader {
     record::InputReader reader;
     // Of the next record.
     std::uint64_t ordinal = 0;
+    // Of the records so far, as in get_tally().
+    record::Tally tally = {};
   };
 
   struct UnfinishedFile {
@@ -134,14 +142,10 @@ class Uploader {
 
   void upload_in_parallel(std::uint64_t record_count, const std::stop_token& stop) {
     const std::uint64_t file_record_count = preferred_record_count_;
-    while (record_count > 0) {
-      pb::PutAllocationRequest request;
-      while (record_count > 0 && std::cmp_less(request.record_counts_size(), kMaxFilesPerAllocation)) {
-        request.add_record_counts(std::min(record_count, file_record_count));
-        record_count -= std::min(record_count, file_record_count);
-      }
-      allocate_files(request, stop);
+    for (; record_count > 0; record_count -= files_.back().record_count()) {
+      files_.emplace_back().set_record_count(std::min(record_count, file_record_count));
     }
+    tallies_.resize(files_.size());
     std::vector<std::uint64_t> input_offsets{0};
     for (const record::InputSource& input : inputs_) {
       input_offsets.push_back(input_offsets.back() + input.get_size());
@@ -155,10 +159,53 @@ class Uploader {
                     file_index * file_record_count};
       const std::shared_ptr<BufferPool> pool = create_pool(kBuffersPerStream, stream_stop);
       std::unique_ptr<storage::FileWriter> writer = create_writer(files_[file_index]);
-      copy_records(cursor, *pool, files_[file_index].record_count(), *writer, stream_stop);
+      try {
+        copy_records(cursor, *pool, files_[file_index].record_count(), *writer, stream_stop);
+      } catch (const IoError&) {
+        return record_failed_file(file_index, *writer);
+      }
+      tallies_[file_index] = cursor.tally;
       start_finish(file_index, std::move(writer), stream_stop);
     };
-    run_in_parallel(files_.size(), stream_count_, upload_file, stop);
+    std::vector<std::size_t> file_indexes(files_.size());
+    std::iota(file_indexes.begin(), file_indexes.end(), 0);
+    for (int round_count = 1; !file_indexes.empty(); ++round_count) {
+      may_repeat_files_ = round_count < kMaxUploadRoundCount;
+      assign_targets(file_indexes, stop);
+      run_in_parallel(
+          file_indexes.size(), stream_count_,
+          [&](std::size_t index, const std::stop_token& stream_stop) { upload_file(file_indexes[index], stream_stop); },
+          stop);
+      finish_oldest_files(/*max_unfinished_count=*/0, stop);
+      const MutexLock lock(mutex_);
+      file_indexes = std::exchange(failed_indexes_, {});
+    }
+  }
+
+  // Gives these elements of files_ a new ID and new replicas.
+  void assign_targets(std::span<const std::size_t> file_indexes, const std::stop_token& stop) {
+    std::uint64_t total_record_count = transfer_.get_tally().record_count;
+    while (!file_indexes.empty()) {
+      const auto batch = file_indexes.first(std::min(file_indexes.size(), kMaxFilesPerAllocation));
+      file_indexes = file_indexes.subspan(batch.size());
+      pb::PutAllocationRequest request;
+      for (const std::size_t index : batch) {
+        request.add_record_counts(files_[index].record_count());
+        total_record_count += files_[index].record_count();
+      }
+      const pb::PutAllocation allocation = allocate_files(request, stop);
+      for (int index = 0; index < allocation.files_size(); ++index) files_[batch[index]] = allocation.files(index);
+    }
+    transfer_.set_total_bytes(total_record_count * layout_.record_size);
+  }
+
+  // Call it in the handler of an IoError. Throws that again unless the next round writes the file.
+  void record_failed_file(std::size_t file_index, const storage::FileWriter& writer) {
+    const MutexLock lock(mutex_);
+    // One fault can fail all open files. If further files fail too, the client probably reaches no worker.
+    const std::size_t max_failure_count = (kUnfinishedFilesPerStream + 1) * stream_count_;
+    if (!may_repeat_files_ || !writer.has_failed_replica() || ++consecutive_failure_count_ > max_failure_count) throw;
+    failed_indexes_.push_back(file_index);
   }
 
   // A stream is read in order, but earlier files are still being written while later ones are read.
@@ -172,7 +219,7 @@ class Uploader {
       if (first_block.size() == 0) break;
       pb::PutAllocationRequest request;
       request.add_record_counts(record_count);
-      allocate_files(request, stop);
+      files_.push_back(allocate_files(request, stop).files(0));
       std::unique_ptr<storage::FileWriter> writer = create_writer(files_.back());
       const std::uint64_t remaining_count = record_count - first_block.size() / layout_.record_size;
       writer->append(std::move(first_block));
@@ -181,6 +228,8 @@ class Uploader {
     }
     input_record_counts_ = cursor.reader.get_record_counts();
     validate_counts(listing_, input_record_counts_, expectation_);
+    tallies_ = {cursor.tally};
+    finish_oldest_files(/*max_unfinished_count=*/0, stop);
   }
 
   // Starts the commit of a file, and waits for older ones if too many are unfinished.
@@ -202,8 +251,18 @@ class Uploader {
       unfinished_files_.pop_front();
       unfinished_bytes_ -= files_[file.index].record_count() * layout_.record_size;
       lock.unlock();
-      files_[file.index] = file.writer->finish(stop);
+      finish_file(file, stop);
     }
+  }
+
+  void finish_file(const UnfinishedFile& file, const std::stop_token& stop) {
+    try {
+      files_[file.index] = file.writer->finish(stop);
+    } catch (const IoError&) {
+      return record_failed_file(file.index, *file.writer);
+    }
+    const MutexLock lock(mutex_);
+    consecutive_failure_count_ = 0;
   }
 
   // Stops early at the end of the input.
@@ -221,8 +280,10 @@ class Uploader {
     Buffer block = pool.acquire(stop);
     block.resize(std::min(max_record_count, block_record_count_) * layout_.record_size);
     block.resize(cursor.reader.read(block.get_bytes(), stop));
-    content_hash_ += record::compute_content_hash(block.get_bytes(), layout_.record_size, cursor.ordinal);
-    cursor.ordinal += transfer_.add_records(block.get_bytes()).record_count;
+    record::Tally tally = transfer_.add_records(block.get_bytes());
+    tally.ordinal_hash = record::compute_content_hash(block.get_bytes(), layout_.record_size, cursor.ordinal);
+    cursor.ordinal += tally.record_count;
+    cursor.tally += tally;
     return block;
   }
 
@@ -248,12 +309,12 @@ class Uploader {
         context, storage::DataFileInfo{dataset_id_, file.id(), layout_.record_size, file.record_count()}, targets);
   }
 
-  void allocate_files(const pb::PutAllocationRequest& request, const std::stop_token& stop) {
-    const pb::PutAllocation allocation = api_.allocate_put_files(job_id_, request, stop);
+  pb::PutAllocation allocate_files(const pb::PutAllocationRequest& request, const std::stop_token& stop) {
+    pb::PutAllocation allocation = api_.allocate_put_files(job_id_, request, stop);
     dataset_id_ = allocation.dataset_id();
     preferred_record_count_ = std::max<std::uint64_t>(allocation.preferred_record_count(), 1);
-    files_.insert(files_.end(), allocation.files().begin(), allocation.files().end());
     for (const auto& [worker, address] : allocation.worker_addresses()) addresses_[worker] = address;
+    return allocation;
   }
 
   ApiClient& api_;
@@ -264,7 +325,9 @@ class Uploader {
   const record::InputLayout layout_;
   const storage::InputExpectation expectation_;
   std::vector<std::uint64_t> input_record_counts_;
-  std::atomic<std::uint64_t> content_hash_ = 0;
+  // One for each file, or one for a whole stream.
+  std::vector<record::Tally> tallies_;
+  bool may_repeat_files_ = false;
   std::uint64_t block_record_count_ = 0;
   // The most files that are written at once.
   std::size_t stream_count_ = 0;
@@ -277,13 +340,15 @@ class Uploader {
   // Files whose records have all been appended, oldest first, and their allocated size. Guarded by mutex_.
   std::deque<UnfinishedFile> unfinished_files_ GUARDED_BY(mutex_);
   std::uint64_t unfinished_bytes_ GUARDED_BY(mutex_) = 0;
+  std::vector<std::size_t> failed_indexes_ GUARDED_BY(mutex_);
+  std::size_t consecutive_failure_count_ GUARDED_BY(mutex_) = 0;
   std::set<std::string> omitted_addresses_ GUARDED_BY(mutex_);
 };
 
-// Returns a request without files.
-pb::PutCommitRequest make_commit_request(const record::Tally& tally, std::uint64_t source_fingerprint) {
+// Returns a request without files, whose source_fingerprint is the ordinal_hash of `tally`.
+pb::PutCommitRequest make_commit_request(record::Tally tally) {
   pb::PutCommitRequest commit;
-  commit.set_source_fingerprint(source_fingerprint);
+  commit.set_source_fingerprint(std::exchange(tally.ordinal_hash, 0));
   *commit.mutable_tally() = tally.to_message();
   return commit;
 }
@@ -299,9 +364,9 @@ pb::PutCommitRequest summarize_inputs(const std::vector<record::InputSource>& in
     content_hash += record::compute_content_hash(Bytes(block).first(size), record_size, tally.record_count);
     tally.add_consecutive(Bytes(block).first(size), record_size, tally.record_count);
   }
-  const std::uint64_t ordinal_hash = std::exchange(tally.ordinal_hash, 0);
   // A job of release 0.4.1 or an earlier one lacks is_upload_complete, and has stored the ordinal_hash.
-  return make_commit_request(tally, job.is_upload_complete() ? content_hash : ordinal_hash);
+  if (job.is_upload_complete()) tally.ordinal_hash = content_hash;
+  return make_commit_request(tally);
 }
 
 // Returns an earlier job's success only if it has uploaded the same records.
@@ -389,7 +454,7 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
       api.allocate_put_files(status.job_id(), {}, call_stop);
     };
     run_with_keep_alive(upload, kKeepAliveInterval, keep_alive, stop);
-    pb::PutCommitRequest commit = make_commit_request(transfer.get_tally(), uploader.get_content_hash());
+    pb::PutCommitRequest commit = make_commit_request(uploader.get_tally());
     for (pb::DataFile& file : files) *commit.add_files() = std::move(file);
     *commit.mutable_skipped() = listing.skipped;
     *commit.mutable_copied_files() = uploader.list_copied_files().get_files();

@@ -1,8 +1,8 @@
 #include <limits>
 #include <optional>
 
-#include "record/key_values.h"
 #include "record/content_hash.h"
+#include "record/key_values.h"
 #include "record/order_checker.h"
 #include "record/tally.h"
 #include "worker/tasks/task_run.h"
