@@ -19,16 +19,20 @@ testers, which are models, saw it again.
 The first version crashed a cancelled `put` in the chaos test. A repeated call ran after its `RpcClient` had been destroyed,
 whose destructor assumed that the event loop runs posted functions in order. It counts them instead.
 
+A later tester, which is a model, showed that a rolling restart still failed a `put`, because an open file never gets
+back a replica. The client of a `put` of files now allocates such a file anew and uploads it again, in up to four rounds
+(`test_put_restarts.py`). A client that reaches no worker therefore takes up to five times as long to fail.
+
 Above 64 GiB, the confirmation that precedes the encoding failed the job if a live worker had lost a first replica. It
 turns to the second too (`PutJobTest.LargePutWithParityUsesTheSecondReplicaOfAMissingFile`).
 
 **Cost.** `put --parity` sends and writes its records twice, as the default `put` does. A paused worker delays a `put` by 20 s
 instead of 10.
 
-**Open.** The second replica is used only for up to [a sixth of the free space](bug-second-replicas-take-parity-space.md).
+**Open.** A stream cannot be read again, so its `put` fails if all targets of an open file restart. Keeping each file in
+memory until it is synced would take up to four times the client's buffers. The second replica is used only for up to [a sixth of the free space](bug-second-replicas-take-parity-space.md).
 The export was not changed: it fails cleanly, and its input is unprotected.
 
 **Tests.** `test_transfers_of_one_copy_outlast_a_broken_connection`, `test_put_with_parity_survives_the_loss_of_a_target`, the
 tests of paused clients in `test_transfers.py`, and `RepeatedWriteTest`.
-`test_export_of_one_copy_waits_for_its_worker_as_a_sort_does` and
-`test_put_with_parity_on_small_disks_survives_the_loss_of_a_target` are expected failures.
+`test_export_of_one_copy_waits_for_its_worker_as_a_sort_does` is an expected failure.

@@ -34,11 +34,18 @@ JobQueue::JobQueue(ClusterState& cluster, catalog::CatalogEntries& entries) : cl
   std::vector<pb::JobRecord> records = take_catalog_entries<pb::JobRecord>(entries, kJobPrefix);
   // The history is complete before the first unfinished job is restored.
   std::ranges::sort(records, {}, [](const pb::JobRecord& record) {
-    return std::pair(!is_terminal_state(record.status().state()), get_end_order(record));
+    const bool is_finished = is_terminal_state(record.status().state());
+    return std::pair(!is_finished, is_finished ? get_end_order(record) : std::pair(record.sequence(), 0.0));
   });
+  std::map<std::string, const JobRunner*> last_writers;
   for (pb::JobRecord& record : records) {
     last_sequence_ = std::max(last_sequence_, record.sequence());
+    const std::string job_id = record.status().job_id();
+    const JobRunner*& last_writer = last_writers[get_request_names(record.status().request()).output];
+    if (record.inherits_output_binding() && last_writer != nullptr)
+      copy_output_binding(last_writer->get_record(), record);
     restore_job(std::move(record), entries);
+    last_writer = find_job(job_id);
   }
   for (const auto& [job_id, job] : jobs_) {
     const auto entry = entries.find(make_catalog_key(kSortPrefix, job_id));
@@ -55,7 +62,11 @@ void JobQueue::restore_job(pb::JobRecord record, catalog::CatalogEntries& entrie
     cluster_.history.restore_job(std::move(record), std::move(entries[make_catalog_key(kJobDetailPrefix, job_id)]));
     return;
   }
-  migrate_bindings(cluster_.datasets, cluster_.history, record);
+  if (!record.has_current_bindings()) {
+    migrate_bindings(cluster_.datasets, cluster_.history, record);
+    // The generations in the stored record are no longer pinned.
+    cluster_.term.catalog.put(make_catalog_key(kJobPrefix, job_id), record);
+  }
   JobRunner& job = *(jobs_[job_id] = create_runner(std::move(record)));
   job.add_event("coordinator_failover", "a new leader has taken over the job");
   const pb::JobRequest& request = job.get_request();
@@ -66,12 +77,16 @@ void JobQueue::restore_job(pb::JobRecord record, catalog::CatalogEntries& entrie
 
 std::unique_ptr<JobRunner> JobQueue::create_runner(pb::JobRecord record) {
   return std::make_unique<JobRunner>(cluster_, std::move(record), needs_scheduling_,
-                                     [this](const pb::JobRecord& ended) {
-                                       for (const auto& [job_id, job] : jobs_) {
-                                         if (!job->is_finished() && job->get_record().sequence() > ended.sequence())
-                                           job->stage_earlier_outcome(ended);
-                                       }
-                                     });
+                                     std::bind_front(&JobQueue::stage_outcome, this));
+}
+
+void JobQueue::stage_outcome(const pb::JobRecord& ended) {
+  std::map<std::string, const pb::JobRecord*> last_writers;
+  for (JobRunner* job : list_by_sequence()) {
+    const pb::JobRecord* previous_writer =
+        std::exchange(last_writers[get_request_names(job->get_request()).output], &job->get_record());
+    if (job->get_record().sequence() > ended.sequence()) job->stage_earlier_outcome(ended, previous_writer);
+  }
 }
 
 NameWriters JobQueue::list_writers() const {

@@ -50,6 +50,8 @@ class JobQueue {
  private:
   void restore_job(pb::JobRecord record, catalog::CatalogEntries& entries);
   std::unique_ptr<JobRunner> create_runner(pb::JobRecord record);
+  // Applies the outcome of a job with an output to the later jobs.
+  void stage_outcome(const pb::JobRecord& ended);
   NameWriters list_writers() const;
   void check_and_bind_names(pb::JobRecord& record) const;
   // Returns null unless the job is unfinished or in the history.

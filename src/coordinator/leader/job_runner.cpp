@@ -96,11 +96,19 @@ std::vector<std::string> JobRunner::list_later_export_job_ids() const {
   return job_ids;
 }
 
-void JobRunner::stage_earlier_outcome(const pb::JobRecord& earlier) {
-  if (!apply_earlier_outcome(earlier, record_)) return;
-  if (!is_running()) pin_inputs();
-  reserve_demand_.reset();
-  stage_record();
+void JobRunner::stage_earlier_outcome(const pb::JobRecord& earlier, const pb::JobRecord* previous_writer) {
+  const bool has_changed = apply_earlier_outcome(earlier, record_);
+  if (has_changed && !is_running()) pin_inputs();
+  if (has_changed) reserve_demand_.reset();
+  bool needs_staging = has_changed;
+  if (const std::string output = get_request_names(get_request()).output;
+      output == get_request_names(earlier.status().request()).output) {
+    const bool inherits = previous_writer != nullptr && is_pending_name(record_, output) &&
+                          has_same_output_binding(*previous_writer, record_);
+    needs_staging = inherits != record_.inherits_output_binding() || (has_changed && !inherits);
+    record_.set_inherits_output_binding(inherits);
+  }
+  if (needs_staging) stage_record();
 }
 
 void JobRunner::update_names(const NameWriters& earlier_writers) {

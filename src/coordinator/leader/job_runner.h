@@ -53,8 +53,8 @@ class JobRunner final : public ResumableJobContext {
   // What the job has last tried to reserve.
   const SpaceRequirement& get_required_space() const { return required_space_; }
 
-  // See apply_earlier_outcome().
-  void stage_earlier_outcome(const pb::JobRecord& earlier);
+  // See apply_earlier_outcome(). `previous_writer` is the previous unfinished job with the same output, or null.
+  void stage_earlier_outcome(const pb::JobRecord& earlier, const pb::JobRecord* previous_writer);
   // See update_pending_names(). Refuses the job as soon as it cannot take effect in the order of submission.
   void update_names(const NameWriters& earlier_writers);
   bool has_pending_names() const { return !record_.pending_names().empty(); }

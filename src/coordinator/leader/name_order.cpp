@@ -106,8 +106,25 @@ bool apply_earlier_outcome(const pb::JobRecord& earlier, pb::JobRecord& record) 
   return true;
 }
 
+bool has_same_output_binding(const pb::JobRecord& previous, const pb::JobRecord& record) {
+  const auto serialize_binding = [](const pb::JobRecord& source) {
+    pb::JobRecord binding;
+    copy_output_binding(source, binding);
+    return binding.SerializeAsString();
+  };
+  return serialize_binding(previous) == serialize_binding(record);
+}
+
+void copy_output_binding(const pb::JobRecord& previous, pb::JobRecord& record) {
+  const std::string name = get_record_names(previous).output;
+  record.set_replaced_dataset_id(previous.replaced_dataset_id());
+  if (previous.input_dataset_ids().contains(name))
+    (*record.mutable_input_dataset_ids())[name] = previous.input_dataset_ids().at(name);
+  if (previous.input_writers().contains(name))
+    (*record.mutable_input_writers())[name] = previous.input_writers().at(name);
+}
+
 void migrate_bindings(const DatasetRegistry& datasets, const JobHistory& history, pb::JobRecord& record) {
-  if (record.has_current_bindings()) return;
   record.set_has_current_bindings(true);
   const RequestNames names = get_record_names(record);
   std::vector<std::string> unbound_names(record.pending_names().begin(), record.pending_names().end());

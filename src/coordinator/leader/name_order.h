@@ -45,6 +45,10 @@ void bind_names(const DatasetRegistry& datasets, const NameWriters& earlier_writ
 // Applies the outcome of the job `earlier` to the bindings of `record`. Returns whether that has changed.
 bool apply_earlier_outcome(const pb::JobRecord& earlier, pb::JobRecord& record);
 
+// These take two jobs with the same output. See JobRecord.inherits_output_binding.
+bool has_same_output_binding(const pb::JobRecord& previous, const pb::JobRecord& record);
+void copy_output_binding(const pb::JobRecord& previous, pb::JobRecord& record);
+
 // Applies the publications that release 0.4.1 or an earlier one has not applied to the unfinished `record`.
 void migrate_bindings(const DatasetRegistry& datasets, const JobHistory& history, pb::JobRecord& record);
 

@@ -46,5 +46,64 @@ TEST_F(StoredJobTest, UnfinishedPutOfRelease041ReplacesAnEarlierDataset) {
   EXPECT_EQ(cluster_.wait_for_job("load").state(), pb::JobStatus::succeeded);
 }
 
+class QueuedMergeTest : public ClusterTest {
+ protected:
+  static constexpr int kMergeCount = 12;
+
+  QueuedMergeTest() {
+    generate_input(/*replica_count=*/1);
+    for (int index = 0; index < kMergeCount; ++index) {
+      pb::JobRequest request = make_sort_request(get_merge_id(index), "input", "input");
+      request.mutable_sort()->set_replace(true);
+      get_leader().submit_job(request);
+    }
+  }
+
+  static std::string get_merge_id(int index) { return fmt::format("merge-{}", index); }
+  auto& get_entry(int index) { return *cluster_.store.entries.find(make_catalog_key(kJobPrefix, get_merge_id(index))); }
+
+  void restart_leader() {
+    cluster_.stop_leader(0);
+    cluster_.run_until("a leader is elected", [this] { return cluster_.has_leader(); });
+  }
+};
+
+TEST_F(QueuedMergeTest, PublicationDoesNotRewriteTheWholeQueue) {
+  cluster_.wait_for_job(get_merge_id(0));
+  const std::string stored_record = get_entry(kMergeCount - 1).second;
+  cluster_.wait_for_job(get_merge_id(3));
+  EXPECT_EQ(get_entry(kMergeCount - 1).second, stored_record);
+}
+
+TEST_F(QueuedMergeTest, NewLeadersLoseNoMergeBesideCancelledOnes) {
+  std::vector<std::string> expected_job_ids;
+  for (int index = 0; index < kMergeCount; ++index) {
+    if (index == 2 || index == 3 || index == 7) continue;
+    ASSERT_EQ(cluster_.wait_for_job(get_merge_id(index)).state(), pb::JobStatus::succeeded);
+    expected_job_ids.push_back(get_merge_id(index));
+    if (index == 1) {
+      for (const int cancelled_index : {7, 3, 2}) get_leader().cancel_job(get_merge_id(cancelled_index));
+    }
+    restart_leader();
+  }
+  EXPECT_THAT(get_leader().get_manifest("input").contained_job_ids(),
+              testing::UnorderedElementsAreArray(expected_job_ids));
+}
+
+TEST_F(QueuedMergeTest, MergeOfRelease041OutlastsTwoLeaders) {
+  // Release 0.4.1 keeps the generation of the submission pinned until the wait ends.
+  const std::uint64_t lease_id = get_leader().acquire_lease("input", "").lease_id();
+  auto record = parse_catalog_entry<pb::JobRecord>(get_entry(kMergeCount - 1));
+  record.clear_has_current_bindings();
+  cluster_.wait_for_job(get_merge_id(0));
+  get_entry(kMergeCount - 1).second = record.SerializeAsString();
+  restart_leader();
+  get_leader().release_lease(lease_id);
+  const std::string dataset_key = make_catalog_key(kDatasetPrefix, record.input_dataset_ids().at("input"));
+  cluster_.run_until("the generation is deleted", [&] { return !cluster_.store.entries.contains(dataset_key); });
+  restart_leader();
+  EXPECT_EQ(cluster_.wait_for_job(get_merge_id(kMergeCount - 1)).state(), pb::JobStatus::succeeded);
+}
+
 }  // namespace
 }  // namespace pipesort::coordinator::simulation

@@ -130,6 +130,16 @@ void CheckedStore::apply_deletion(std::uint64_t dataset_id) {
   for (const auto& [job_id, job] : jobs_) {
     if (is_terminal_state(job.status().state())) continue;
     for (const auto& [name, input_id] : job.input_dataset_ids()) {
+      if (job.inherits_output_binding() && name == job.status().request().sort().output()) {
+        // The input is that of the previous merge, which is checked in its turn.
+        const auto is_earlier_merge = [&, &job = job, &name = name](const auto& entry) {
+          const pb::JobRecord& other = entry.second;
+          return !is_terminal_state(other.status().state()) && other.sequence() < job.sequence() &&
+                 other.status().request().sort().output() == name && other.input_dataset_ids().contains(name);
+        };
+        require(std::ranges::any_of(jobs_, is_earlier_merge), "a job inherits its input from no unfinished job");
+        continue;
+      }
       require(input_id != dataset_id, "P4: the input of an unfinished job was deleted");
     }
   }
