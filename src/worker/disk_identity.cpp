@@ -24,6 +24,17 @@ FileDescriptor lock_directory(const std::filesystem::path& directory) {
   io::throw_io_error(errno, "cannot lock " + directory.string());
 }
 
+std::uint64_t initialize_disk(const std::filesystem::path& directory, bool is_new_disk) {
+  const std::filesystem::path request_path = get_initialization_request_path(directory);
+  if (!is_new_disk && !io::is_accessible(request_path)) {
+    throw IoError("{} has no disk marker, so it may not be mounted; for a new disk, create {}", directory.string(),
+                  request_path.string());
+  }
+  return io::create_disk_marker(directory);
+}
+
+bool is_disk_hung(const io::Disk& disk) { return !disk.is_usable() && disk.has_running_call(); }
+
 }  // namespace
 
 DiskIdentities::DiskIdentities(io::DiskSet& disks, const std::stop_token& stop)
@@ -36,14 +47,29 @@ DiskIdentities::DiskIdentities(io::DiskSet& disks, const std::stop_token& stop)
   } while (!try_attach_all_disks());
 }
 
-bool DiskIdentities::try_attach_all_disks() {
+bool DiskIdentities::try_detect_markers() {
+  bool has_hung_disk = false;
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
-    const std::filesystem::path marker_path = io::get_disk_marker_path(disks_.get_disk(index).get_directory());
-    if (io::is_accessible(marker_path)) clear_new_disks();
+    io::Disk& disk = disks_.get_disk(index);
+    const auto has_marker = [path = io::get_disk_marker_path(disk.get_directory())] { return io::is_accessible(path); };
+    try {
+      const bool is_hung = is_disk_hung(disk);
+      has_hung_disk |= is_hung;
+      if (!is_hung && disk.run_setup_call(has_marker)) clear_new_disks();
+    } catch (const IoError&) {
+      has_hung_disk = true;
+    }
   }
+  const MutexLock lock(mutex_);
+  return !has_hung_disk || new_disk_indexes_.empty();
+}
+
+bool DiskIdentities::try_attach_all_disks() {
+  if (!try_detect_markers()) return false;
   request_initialization();
   bool has_usable_disk = false;
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
+    if (is_disk_hung(disks_.get_disk(index))) continue;
     try {
       attach_disk(index);
       has_usable_disk |= disks_.get_disk(index).try_recover();
@@ -56,25 +82,42 @@ bool DiskIdentities::try_attach_all_disks() {
   return has_usable_disk;
 }
 
-void DiskIdentities::attach_disk(std::size_t disk_index) {
-  const std::filesystem::path& directory = disks_.get_disk(disk_index).get_directory();
+DiskIdentities::Attachment DiskIdentities::open_attachment(const std::filesystem::path& directory, bool is_new_disk) {
   io::File::require_anonymous_files(directory);
   Attachment attachment{.lock = lock_directory(directory)};
-  attachment.disk_id = read_or_create_marker(disk_index);
+  const std::optional<std::uint64_t> stored_id = io::read_disk_marker(directory);
+  attachment.has_new_marker = !stored_id;
+  attachment.disk_id = stored_id ? *stored_id : initialize_disk(directory, is_new_disk);
+  io::get_file_system().unlink(get_initialization_request_path(directory));
   const std::filesystem::path marker_path = io::get_disk_marker_path(directory);
   attachment.marker = io::get_file_system().open(marker_path, O_PATH, 0);
   if (!attachment.marker) io::throw_io_error(errno, "cannot open " + marker_path.string());
   attachment.marker_status = io::read_status(attachment.marker, marker_path);
+  return attachment;
+}
+
+void DiskIdentities::attach_disk(std::size_t disk_index) {
+  io::Disk& disk = disks_.get_disk(disk_index);
+  Attachment attachment =
+      disk.run_setup_call(std::bind_front(open_attachment, disk.get_directory(), is_new_disk(disk_index)));
+  if (attachment.has_new_marker) {
+    spdlog::info("disk_initialized directory={}", quote_log_value(disk.get_directory().string()));
+  } else if (is_new_disk(disk_index)) {
+    clear_new_disks();
+  }
   const MutexLock lock(mutex_);
+  new_disk_indexes_.erase(disk_index);
   attachments_[disk_index] = std::move(attachment);
 }
 
 // After a crash between two markers, the worker is not new any more. The requests then cover its remaining disks.
 void DiskIdentities::request_initialization() {
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
+    io::Disk& disk = disks_.get_disk(index);
     if (!is_new_disk(index)) continue;
     try {
-      io::write_file_atomically(get_initialization_request_path(disks_.get_disk(index).get_directory()), "");
+      disk.run_setup_call(
+          [path = get_initialization_request_path(disk.get_directory())] { io::write_file_atomically(path, ""); });
     } catch (const IoError&) {
       // attach_disk() reports the error.
     }
@@ -89,25 +132,6 @@ bool DiskIdentities::is_new_disk(std::size_t disk_index) const {
 void DiskIdentities::clear_new_disks() {
   const MutexLock lock(mutex_);
   new_disk_indexes_.clear();
-}
-
-std::uint64_t DiskIdentities::read_or_create_marker(std::size_t disk_index) {
-  const std::filesystem::path& directory = disks_.get_disk(disk_index).get_directory();
-  const std::filesystem::path request_path = get_initialization_request_path(directory);
-  std::optional<std::uint64_t> disk_id = io::read_disk_marker(directory);
-  if (disk_id) {
-    if (is_new_disk(disk_index)) clear_new_disks();
-  } else if (is_new_disk(disk_index) || io::is_accessible(request_path)) {
-    disk_id = io::create_disk_marker(directory);
-    spdlog::info("disk_initialized directory={}", quote_log_value(directory.string()));
-    const MutexLock lock(mutex_);
-    new_disk_indexes_.erase(disk_index);
-  } else {
-    throw IoError("{} has no disk marker, so it may not be mounted; for a new disk, create {}", directory.string(),
-                  request_path.string());
-  }
-  io::get_file_system().unlink(request_path);
-  return *disk_id;
 }
 
 void DiskIdentities::detach_disk(std::size_t disk_index, const std::string& failure) {

@@ -40,6 +40,7 @@ class DiskIdentities {
  private:
   struct Attachment {
     std::uint64_t disk_id = 0;
+    bool has_new_marker = false;
     FileDescriptor lock;
     // Keeps the marker's path in the kernel's cache, and its inode number in use.
     FileDescriptor marker;
@@ -50,10 +51,12 @@ class DiskIdentities {
 
   // Throws as the constructor does, and IoError or CorruptionError if the disk is not usable.
   void attach_disk(std::size_t disk_index);
+  static Attachment open_attachment(const std::filesystem::path& directory, bool is_new_disk);
   void request_initialization();
   bool is_new_disk(std::size_t disk_index) const;
   void clear_new_disks();
-  std::uint64_t read_or_create_marker(std::size_t disk_index);
+  // Returns false if only a disk that hangs could tell whether the worker is new.
+  bool try_detect_markers();
   void detach_disk(std::size_t disk_index, const std::string& failure);
   bool try_attach_all_disks();
 

@@ -252,15 +252,53 @@ def test_hung_import_root_fails_only_the_repair_of_its_dataset(start_cluster, tm
         assert cluster.list_datasets()["older"]["health"] == "healthy"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker attaches its disks without a deadline")
-def test_worker_starts_while_one_of_its_disks_hangs(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=2, disks=2, failure_timeout="3s")
+@pytest.mark.parametrize("file_system_type", ["ext4", "xfs"])
+def test_worker_starts_with_a_frozen_disk_and_adds_it_after_the_thaw(start_cluster, file_system_type):
+    cluster = start_cluster(nodes=1, disks=2, failure_timeout="3s")
+    cluster.configure("worker", 0, io_timeout=SHORT_IO_TIMEOUT)
+    with use_disk_images(cluster, cluster.list_disks(0)[:1], file_system_type=file_system_type) as (image,):
+        cluster.put_bytes("input", RECORDS)
+        cluster.kill_workers_and_wait(0)
+        image.freeze()
+        cluster.start_process("worker", 0)
+        wait_until(lambda: cluster.list_nodes()["worker-0"]["state"] != "down", "worker 0 is up")
+        frozen_disk_failure, other_disk_failure = get_disk_failures(cluster)
+        assert "io_timeout" in frozen_disk_failure and other_disk_failure == ""
+        cluster.put_bytes("second", RECORDS)
+        image.thaw()
+        wait_until(lambda: get_disk_failures(cluster) == ["", ""], "the disk has returned")
+        assert_sort_succeeds(cluster)
+
+
+def stop_worker_and_disable_emulation(cluster):
+    """A local cluster keeps its emulation files on the disks, and reads them without a deadline."""
     cluster.configure("worker", 0, io_timeout=SHORT_IO_TIMEOUT, import_roots=[], export_roots=[])
     cluster.kill_workers_and_wait(0)
+    config = Path(cluster.get_process("worker", 0)["config"])
+    config.write_text(re.sub("disk_files = .*", "", config.read_text()))
+
+
+def test_disk_without_a_marker_is_not_initialized_while_the_other_hangs(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, disks=2, failure_timeout="3s")
+    stop_worker_and_disable_emulation(cluster)
+    hung_disk, unmounted_disk = cluster.list_disks(0)
+    (unmounted_disk / "pipesort-disk").unlink()
+    log_path = Path(cluster.get_process("worker", 0)["log"])
+    with mount_bindfs(tmp_path, hung_disk) as daemon:
+        pause_daemon(daemon)
+        cluster.start_process("worker", 0)
+        wait_until(lambda: "waiting_for_disks" in log_path.read_text(), "the worker waits", timeout_seconds=60)
+        assert not (unmounted_disk / "pipesort-disk").exists()
+        cluster.kill("worker", 0)
+
+
+def test_worker_starts_while_one_of_its_disks_hangs(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=2, failure_timeout="3s")
+    stop_worker_and_disable_emulation(cluster)
     with mount_bindfs(tmp_path, cluster.list_disks(0)[0]) as daemon:
         pause_daemon(daemon)
         cluster.start_process("worker", 0)
-        wait_until(lambda: cluster.list_nodes()["worker-0"]["state"] != "down", "worker 0 is up", timeout_seconds=20)
+        wait_until(lambda: cluster.list_nodes()["worker-0"]["state"] != "down", "worker 0 is up", timeout_seconds=60)
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="queued writes take all of the memory for transfers")

@@ -27,6 +27,13 @@ double limit_rate_by_call(double bytes_per_second, double call_seconds) {
   return call_seconds > kMaxLatencySeconds ? std::min(bytes_per_second, kIoAlignment / call_seconds) : bytes_per_second;
 }
 
+// Returns the ID of its file system. Blocks.
+std::uint64_t inspect_directory(const std::filesystem::path& directory, const DirectoryMonitor& monitor) {
+  const std::uint64_t file_system_id = File::open_directory(directory)->get_file_system_id();
+  monitor.refresh_state();
+  return file_system_id;
+}
+
 MutableBytes get_padded_bytes(const Buffer& buffer) { return {buffer.data(), round_up(buffer.size(), kIoAlignment)}; }
 
 }  // namespace
@@ -39,8 +46,21 @@ Disk::Disk(const DiskOptions& options, std::unique_ptr<Device> device)
       device_(std::move(device)),
       dispatcher_(std::make_shared<DiskDispatcher>(directory_, io_timeout_, device_, FileSystemRole::kOwn)),
       calls_(std::make_shared<CallQueue>(kDiskCallThreadCount)) {
+  const auto file_system_id = std::make_shared<std::uint64_t>();
+  const auto probe_directory = [file_system_id, directory = directory_, monitor = monitor_] {
+    *file_system_id = inspect_directory(directory, monitor);
+  };
+  const DiskFuture probe;
+  calls_->submit({.path = directory_}, probe_directory, probe.make_callback());
+  // Nothing calls enforce_deadline() yet.
+  if (!probe.wait_for(io_timeout_, /*stop=*/{})) {
+    dispatcher_->mark_timed_out(
+        fmt::format("opening {} exceeded io_timeout={} s", directory_.string(), io_timeout_.count()));
+    return;
+  }
   try {
-    try_recover();
+    probe.wait();
+    file_system_id_ = *file_system_id;
   } catch (const IoError& error) {
     mark_failed(error.what());
   }
@@ -202,8 +222,7 @@ bool Disk::has_resumed() const { return dispatcher_->has_resumed() && !has_runni
 bool Disk::has_running_call() const { return std::ranges::any_of(list_call_queues(), &CallQueue::has_running_call); }
 
 bool Disk::try_recover() {
-  file_system_id_ = File::open_directory(directory_)->get_file_system_id();
-  monitor_.refresh_state();
+  file_system_id_ = inspect_directory(directory_, monitor_);
   return dispatcher_->try_recover();
 }
 

@@ -38,7 +38,8 @@ struct DiskOptions {
 // errors and hangs do not affect the disk. After a missed deadline its requests fail until the hung ones return.
 class Disk {
  public:
-  // A directory that cannot be accessed gives a failed disk. Throws InvalidInputError for a bad emulation file.
+  // A directory that cannot be opened within io_timeout gives a failed disk. Throws InvalidInputError for a bad
+  // emulation file.
   explicit Disk(const DiskOptions& options);
   Disk(const DiskOptions& options, std::unique_ptr<Device> device);
   Disk(const Disk&) = delete;
@@ -67,6 +68,12 @@ class Disk {
   auto run_call(const CallOptions& options, Function function) {
     return CallQueue::wait_for_call(options.stop, std::move(function),
                                     std::bind_front(&Disk::submit_call, this, options));
+  }
+  // Like run_call(), for a step that precedes the use of the disk. For a failed disk, `function` runs on the calling
+  // thread, without a deadline.
+  template <typename Function>
+  auto run_setup_call(Function function) {
+    return is_usable() ? run_call({.path = directory_}, std::move(function)) : function();
   }
   // For CallQueue::adopt_file().
   const std::shared_ptr<CallQueue>& get_call_queue() const { return calls_; }

@@ -116,6 +116,10 @@ std::optional<fs::path> remove_dataset_directory(const fs::path& directory) {
   return directory;
 }
 
+fs::path get_damage_path(const fs::path& disk_directory, std::uint64_t dataset_id, std::uint64_t file_id) {
+  return get_managed_path(disk_directory, dataset_id, file_id).replace_extension(".bad");
+}
+
 }  // namespace
 
 ManagedDirectory::ManagedDirectory(io::Disk& disk) : disk_(disk) {
@@ -128,32 +132,37 @@ ManagedDirectory::ManagedDirectory(io::Disk& disk) : disk_(disk) {
 
 void ManagedDirectory::scan() {
   const MutexLock directory_lock(directory_mutex_);
-  const fs::path root = get_directory(0).parent_path();
+  auto [datasets, damaged_files] = disk_.run_setup_call(std::bind_front(scan_disk, disk_.get_directory()));
+  const MutexLock lock(mutex_);
+  datasets_ = std::move(datasets);
+  damage_log_.replace_files(std::move(damaged_files));
+}
+
+ManagedDirectory::ScanResult ManagedDirectory::scan_disk(const fs::path& disk_directory) {
+  const fs::path root = get_dataset_directory(disk_directory, 0).parent_path();
   io::make_directory(root, S_IRWXU);
-  std::map<std::uint64_t, Dataset> datasets;
-  std::map<std::uint64_t, pb::DamagedFile> damaged_files;
+  ScanResult result;
   visit_entries(root, [&](const fs::path& path) {
     try {
       if (const auto dataset_id = parse_id(path.filename()))
-        datasets[*dataset_id] = scan_dataset(*dataset_id, damaged_files);
+        result.datasets[*dataset_id] = scan_dataset(disk_directory, *dataset_id, result.damaged_files);
     } catch (const IoError& error) {
       spdlog::error("dataset_directory_unreadable error={}", quote_log_value(error.what()));
     }
   });
   // The previous process may have ended before it synced these entries.
   io::sync_directory(root);
-  io::sync_directory(disk_.get_directory());
-  const MutexLock lock(mutex_);
-  datasets_ = std::move(datasets);
-  damage_log_.replace_files(std::move(damaged_files));
+  io::sync_directory(disk_directory);
+  return result;
 }
 
-ManagedDirectory::Dataset ManagedDirectory::scan_dataset(
-    std::uint64_t dataset_id, std::map<std::uint64_t, pb::DamagedFile>& damaged_files) const {
+ManagedDirectory::Dataset ManagedDirectory::scan_dataset(const fs::path& disk_directory, std::uint64_t dataset_id,
+                                                         std::map<std::uint64_t, pb::DamagedFile>& damaged_files) {
+  const fs::path directory = get_dataset_directory(disk_directory, dataset_id);
   Dataset dataset;
   std::vector<std::uint64_t> checksum_file_ids;
   std::vector<std::uint64_t> damaged_file_ids;
-  visit_entries(get_directory(dataset_id), [&](const fs::path& path) {
+  visit_entries(directory, [&](const fs::path& path) {
     dataset.is_published |= path.filename() == kPublishedMarker;
     // This fails on a read-only file system, whose files are of use all the same.
     if (is_temporary_file(path)) io::get_file_system().unlink(path);
@@ -165,10 +174,11 @@ ManagedDirectory::Dataset ManagedDirectory::scan_dataset(
   });
   for (const std::uint64_t file_id : damaged_file_ids) {
     if (!dataset.commit_times.contains(file_id)) {
-      io::get_file_system().unlink(get_damage_path(dataset_id, file_id));
+      io::get_file_system().unlink(get_damage_path(disk_directory, dataset_id, file_id));
       continue;
     }
-    damaged_files[file_id] = read_damage_file(get_damage_path(dataset_id, file_id), dataset_id, file_id);
+    damaged_files[file_id] =
+        read_damage_file(get_damage_path(disk_directory, dataset_id, file_id), dataset_id, file_id);
   }
   // A file without checksums counts as damaged, so that the leader knows of it and orders its deletion.
   std::ranges::sort(checksum_file_ids);
@@ -177,8 +187,8 @@ ManagedDirectory::Dataset ManagedDirectory::scan_dataset(
       damaged_files[file_id] = make_whole_file_damage(dataset_id, file_id);
   }
   // The previous process may have ended before it synced the marker or the entries.
-  if (dataset.is_published) io::File::open_for_reading(get_directory(dataset_id) / kPublishedMarker)->sync();
-  io::sync_directory(get_directory(dataset_id));
+  if (dataset.is_published) io::File::open_for_reading(directory / kPublishedMarker)->sync();
+  io::sync_directory(directory);
   return dataset;
 }
 
@@ -265,7 +275,7 @@ void ManagedDirectory::start_storing_damage(std::uint64_t dataset_id, std::uint6
 
 void ManagedDirectory::store_damage(std::uint64_t dataset_id, std::uint64_t file_id) {
   if (!has_file(dataset_id, file_id) || !disk_.is_usable()) return;
-  const fs::path path = get_damage_path(dataset_id, file_id);
+  const fs::path path = get_damage_path(disk_.get_directory(), dataset_id, file_id);
   try {
     disk_.run_call({.path = path}, [path, damage = damage_log_.find_file(file_id)] {
       damage ? io::write_file_atomically(path, damage->SerializeAsString(), io::kPrivateFileMode)
@@ -407,7 +417,7 @@ void ManagedDirectory::remove_entries(std::uint64_t dataset_id, std::uint64_t fi
   const bool is_damaged = damage_log_.has_file(file_id);
   damage_log_.remove_file(file_id);
   std::vector<fs::path> paths{get_checksum_path(dataset_id, file_id), get_data_path(dataset_id, file_id)};
-  if (is_damaged) paths.push_back(get_damage_path(dataset_id, file_id));
+  if (is_damaged) paths.push_back(get_damage_path(disk_.get_directory(), dataset_id, file_id));
   disk_.run_call({.path = get_directory(dataset_id), .frees_blocks = true},
                  [paths] { std::ranges::for_each(paths, io::remove_file); });
 }
@@ -443,10 +453,6 @@ fs::path ManagedDirectory::get_data_path(std::uint64_t dataset_id, std::uint64_t
 
 fs::path ManagedDirectory::get_checksum_path(std::uint64_t dataset_id, std::uint64_t file_id) const {
   return get_data_path(dataset_id, file_id).replace_extension(".crc");
-}
-
-fs::path ManagedDirectory::get_damage_path(std::uint64_t dataset_id, std::uint64_t file_id) const {
-  return get_data_path(dataset_id, file_id).replace_extension(".bad");
 }
 
 }  // namespace pipesort::storage

@@ -87,9 +87,16 @@ class ManagedDirectory {
     bool is_published = false;
   };
 
+  struct ScanResult {
+    std::map<std::uint64_t, Dataset> datasets;
+    std::map<std::uint64_t, pb::DamagedFile> damaged_files;
+  };
+
   // Requires a known dataset.
   pb::StoredDataset describe_dataset(std::uint64_t dataset_id) const REQUIRES(mutex_);
-  Dataset scan_dataset(std::uint64_t dataset_id, std::map<std::uint64_t, pb::DamagedFile>& damaged_files) const;
+  static ScanResult scan_disk(const std::filesystem::path& disk_directory);
+  static Dataset scan_dataset(const std::filesystem::path& disk_directory, std::uint64_t dataset_id,
+                              std::map<std::uint64_t, pb::DamagedFile>& damaged_files);
   void start_storing_damage(std::uint64_t dataset_id, std::uint64_t file_id);
   // Writes or deletes the damage file, so that it equals the log's entry. Logs errors instead of throwing them.
   void store_damage(std::uint64_t dataset_id, std::uint64_t file_id) REQUIRES(directory_mutex_);
@@ -103,7 +110,6 @@ class ManagedDirectory {
   std::filesystem::path get_directory(std::uint64_t dataset_id) const;
   std::filesystem::path get_data_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
   std::filesystem::path get_checksum_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
-  std::filesystem::path get_damage_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
 
   io::Disk& disk_;
   // Orders changes of directory entries. It is taken before mutex_, and held while a call of the disk makes such a
