@@ -20,6 +20,8 @@ transfer keeps its buffer, the buffer keeps its pool, and the next task waits fo
   call has returned. So a late `rename` or `unlink` cannot overtake another.
 - An overdue call can stall a disk. Deletions and closes cannot: one `rm` could otherwise stall many healthy disks at once.
 - The memory of a timed-out transfer enters a `MemoryQuarantine`. Pools and arenas map new memory in its place.
+- At the start, opening, attaching and scanning a disk are such calls too. While a hung disk hides whether it has a marker,
+  the worker does not take itself for new, because it would then initialize the mount point of an unmounted disk.
 - Each disk has its own command thread. The reads of one disk or root take at most half of the memory for transfers.
 
 **Rejected, on paper.** A `FileSystem` wrapper that returns `ETIMEDOUT` would have needed no change at the call sites. But
@@ -32,8 +34,9 @@ disk, and up to eight for each busy root. Each import root has its own lookup re
 With these threads and the release's larger program, a worker of 64 MiB reached 65.7 MiB in a spilling sort, against 63.8 MiB on
 0.4.1. It now unmaps its code once it has started, and reached at most 63.2 MiB in six runs with three workers each (measured).
 
-**Limits.** A hang can hold the 4 MiB that a sort leaves for transfers until `io_timeout`. A worker does not start while a
-data disk hangs. An absolute glob with a wildcard above the roots lists those directories without a deadline.
+**Limits.** Writes to a hung disk can hold the memory for transfers until `io_timeout`. Limiting them as the reads are limited
+was rejected on paper: the payload of a waiting write stays in its connection, and blocks the later requests of that peer.
+Emulation files are read without a deadline. An absolute glob with a wildcard above the roots lists those directories without a deadline.
 
 **Tests.** `test_hung_file_systems.py` freezes ext4 and XFS images and pauses a FUSE daemon. `CallQueueTest` and
 `MemoryQuarantineTest` cover the parts.
