@@ -15,8 +15,12 @@ quotes, extra tabs, a trailing separator or invisible characters is refused, but
 several fields still matched nothing, so a line without tabs that has a comma or semicolon before anything but a blank is
 refused in the same way. A number that a spreadsheet has respelled, such as `4.1E+07`, is just another key of a text field.
 
+An independent tester of the clients, which is a model, then found more invisible characters, single quotes and an empty
+last cell, which are now treated alike. An empty row of a spreadsheet added the records with a blank key. Skipping it could
+hide records that a script of 0.4.1 asks for, so it is refused if it matches any.
+
 Refusing all such lines was rejected, because fixed-width keys can contain quotes. Removing the quotes would be a guess.
 
-**Cost.** An absent key that really has such characters needs `--hex`.
+**Cost.** An absent key that really has such characters, or a blank key, needs `--hex`.
 
-**Tests.** The first four tests of test_lookup_arguments.py, which fail on 0.4.1.
+**Tests.** Those of keys files and empty values in test_lookup_arguments.py.

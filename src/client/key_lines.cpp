@@ -1,10 +1,12 @@
 #include "client/key_lines.h"
 
 #include <algorithm>
+#include <array>
 #include <locale>
 #include <unordered_set>
 
 #include "util/error.h"
+#include "util/utf8.h"
 
 namespace pipesort::client {
 namespace {
@@ -39,6 +41,25 @@ bool has_column_separator(std::string_view line) {
          }) != line.end();
 }
 
+// Knows the spaces and format characters of Unicode's punctuation, and the no-break space of Windows-1252.
+bool has_invisible_character(std::string_view line) {
+  using Range = std::pair<std::string_view, std::string_view>;
+  constexpr std::array kRanges = {Range("\x7F", "\x7F"),
+                                  Range("\u00A0", "\u00A0"),
+                                  Range("\u00AD", "\u00AD"),
+                                  Range("\u2000", "\u200F"),
+                                  Range("\u2028", "\u202F"),
+                                  Range("\u205F", "\u206F"),
+                                  Range(kByteOrderMark, kByteOrderMark)};
+  for (std::size_t offset = 0; offset < line.size(); ++offset) {
+    for (const auto& [first, last] : kRanges) {
+      const std::string_view character = line.substr(offset, first.size());
+      if (first <= character && character <= last) return true;
+    }
+  }
+  return line.find('\xA0') != std::string_view::npos && replace_invalid_utf8(line) != line;
+}
+
 }  // namespace
 
 std::vector<KeyLine> split_key_lines(std::string_view bytes) {
@@ -60,12 +81,12 @@ std::vector<KeyLine> split_key_lines(std::string_view bytes) {
 }
 
 std::optional<std::string_view> find_stray_characters(std::string_view line, int field_count) {
-  const auto contains = [line](std::string_view text) { return line.find(text) != std::string_view::npos; };
-  if (std::ranges::count(line, '\t') >= field_count) return "more tab-separated values than the key has fields";
-  if (line.starts_with('"') || line.ends_with('"')) return "quotation marks";
-  if (line.ends_with(',') || line.ends_with(';')) return "a trailing column separator";
-  if (field_count > 1 && !contains("\t") && has_column_separator(line)) return "a comma or semicolon in place of a tab";
-  if (contains(kByteOrderMark) || contains("\u00A0") || contains("\u200B")) return "an invisible Unicode character";
+  const auto tab_count = std::ranges::count(line, '\t');
+  if (tab_count >= field_count) return "more tab-separated values than the key has fields";
+  if (line.starts_with('"') || line.ends_with('"') || line.starts_with('\'')) return "quotation marks";
+  if (line.ends_with(',') || line.ends_with(';') || line.ends_with('\t')) return "a trailing column separator";
+  if (field_count > 1 && tab_count == 0 && has_column_separator(line)) return "a comma or semicolon in place of a tab";
+  if (has_invisible_character(line)) return "an invisible character";
   if (std::ranges::any_of(line, [](unsigned char byte) { return byte < ' ' && byte != '\t'; })) {
     return "a control character, as from UTF-16 without a byte order mark";
   }

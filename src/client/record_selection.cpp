@@ -48,9 +48,15 @@ std::vector<KeyRange> resolve_ranges(const pb::DatasetHeader& header, const Down
 }
 
 // A key without records is no error, unless the line is likely to have missed them by its spelling.
-void check_unmatched_line(const KeyLine& line, int field_count) {
+void check_key_line(const KeyLine& line, int field_count, bool has_records) {
+  if (line.text.find_first_not_of(" \t") == std::string::npos) {
+    if (!has_records) return;
+    throw InvalidInputError(
+        "--keys-from: line {} has only blanks or tabs, and matches records with a blank key; remove it, or use --hex",
+        line.number);
+  }
   const std::optional<std::string_view> description = find_stray_characters(line.text, field_count);
-  if (!description) return;
+  if (has_records || !description) return;
   throw InvalidInputError("--keys-from: line {} matches no record, and has {}; if that is part of the key, use --hex",
                           line.number, *description);
 }
@@ -100,8 +106,9 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const Dow
   const std::size_t distance = divide_rounding_up(ranges.size(), kSearchThreadCount);
   const auto search_position = [&](std::size_t position, const std::stop_token& thread_stop) {
     const std::size_t index = position % thread_count * distance + position / thread_count;
-    if (index >= ranges.size() || search_range(ranges[index], thread_stop)) return;
-    if (!lines.empty()) check_unmatched_line(lines[index], manifest.header().key_size());
+    if (index >= ranges.size()) return;
+    const bool has_records = search_range(ranges[index], thread_stop);
+    if (!lines.empty()) check_key_line(lines[index], manifest.header().key_size(), has_records);
   };
   run_in_parallel(thread_count * distance, thread_count, search_position, stop);
   sort_and_remove_nested(selection);

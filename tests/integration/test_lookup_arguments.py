@@ -1,10 +1,11 @@
 """A lookup returns the records that its user has asked for, however the keys were saved."""
 
+import os
 import socket
 import struct
 
 import pytest
-from harness.program import EXIT_INVALID_INPUT
+from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT
 
 RECORDS = [f"{key:34}\n".encode() for key in ("41110001", "41110002", "41110003", "41110004")]
 KEYS = "41110002\n41110003\n"
@@ -32,7 +33,8 @@ def test_keys_file_may_come_from_any_system(card_cluster):
 
 def test_unmatched_key_with_stray_characters_is_refused(card_cluster):
     lines = [line.encode() for line in ('"41110002"', "41110002\t", "41110002,", "41110002\u00a0", "4111\r0002")]
-    for line in [*lines, "41110002".encode("utf-16-le")]:
+    lines += [f"{character}41110002".encode() for character in "'\x7f\u200e\u202a\u202f\u2060"]
+    for line in [*lines, b"41110002\xa0", "41110002".encode("utf-16-le")]:
         options = {"stdin_bytes": b"absent\n" + line, "expected_exit_code": EXIT_INVALID_INPUT}
         error = card_cluster.run("get", "sorted", "-", "--keys-from", "-", **options).stderr
         assert "line 2" in error and "4111" not in error
@@ -45,6 +47,21 @@ def test_unmatched_key_whose_fields_have_another_separator_is_refused(cluster):
     for line in (b"a,1", b"a;1"):
         assert "of a tab" in cluster.run(*arguments, stdin_bytes=line, expected_exit_code=EXIT_INVALID_INPUT).stderr
     assert cluster.run(*arguments, stdin_bytes=b"a,b\nDoe, J\nx,y\t1\n").stdout == b"a,b     2 "
+
+
+def test_empty_cells_neither_add_nor_hide_records(cluster):
+    cluster.put_bytes("input", b"a       1           ", "--record-size", 10)
+    cluster.run("sort", "input", "sorted", "--key", "0:8", "--key", "8:2")
+    for line in (b"a\t", b"\t", b" "):
+        options = {"stdin_bytes": "voilà\n".encode() + line, "expected_exit_code": EXIT_INVALID_INPUT}
+        assert "line 2" in cluster.run("get", "sorted", "-", "--keys-from", "-", **options).stderr
+
+
+@pytest.mark.parametrize("arguments", [["put", "other", "-"], ["get", "sorted", "-", "--keys-from", "-"]])
+def test_closed_stdin_is_an_error(card_cluster, arguments):
+    invocation = card_cluster.spawn(*arguments, preexec_fn=lambda: os.close(0))
+    assert invocation.wait(expected_exit_code=None).exit_code in (EXIT_FAILED, EXIT_INVALID_INPUT)
+    assert "cannot read" in invocation.stderr
 
 
 @pytest.mark.parametrize("path", ["-", "/dev/stdin", "/dev/fd/0"])
