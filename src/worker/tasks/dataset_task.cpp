@@ -34,6 +34,8 @@ class DatasetTask final : public Task {
         return run_copy_task(run_, stop);
       case pb::DatasetTaskSpec::kConfirm:
         return run_confirm_task(run_, stop);
+      case pb::DatasetTaskSpec::kDiscard:
+        return run_discard_task(run_, stop);
       case pb::DatasetTaskSpec::kOpenParity:
         return run_open_parity_task(run_, stop);
       case pb::DatasetTaskSpec::kSendParity:

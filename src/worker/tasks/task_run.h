@@ -74,6 +74,7 @@ void run_ingest_task(TaskRun& run, const std::stop_token& stop);
 void run_key_index_task(TaskRun& run, const std::stop_token& stop);
 void run_copy_task(TaskRun& run, const std::stop_token& stop);
 void run_confirm_task(TaskRun& run, const std::stop_token& stop);
+void run_discard_task(TaskRun& run, const std::stop_token& stop);
 void run_open_parity_task(TaskRun& run, const std::stop_token& stop);
 void run_send_parity_task(TaskRun& run, const std::stop_token& stop);
 void run_finish_parity_task(TaskRun& run, const std::stop_token& stop);
