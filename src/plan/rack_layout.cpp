@@ -30,7 +30,7 @@ RackContents count_nodes(std::span<const NodeLocation> nodes) {
 // Divides the failure domains of each rack into two halves, and returns the index of each one's half. A half takes the
 // place of a failure domain, so no choice of rings can give a rack a third column. Returns nothing if that would make
 // the rings narrow in a cluster with a large rack, or if the rack of some failure domain is not one known rack.
-std::optional<DomainIndexes> halve_racks(std::span<const NodeLocation> nodes) {
+std::optional<DomainIndexes> halve_racks(std::span<const NodeLocation> nodes, RackPolicy policy) {
   const RackContents racks = count_nodes(nodes);
   if (racks.size() < 2 || racks.contains("")) return std::nullopt;
   DomainIndexes half_indexes;
@@ -49,6 +49,10 @@ std::optional<DomainIndexes> halve_racks(std::span<const NodeLocation> nodes) {
     max_rack_size = std::max(max_rack_size, half_sizes[0] + half_sizes[1]);
     half_count += std::min(half_sizes.size(), domains.size());
   }
+  if (policy == RackPolicy::kRequiredSpread &&
+      static_cast<double>(max_rack_size) <= kMaxKeptRackFraction * static_cast<double>(nodes.size())) {
+    return half_indexes;
+  }
   // Domains with several nodes can make the halves of small racks unequal, which costs only space.
   if (max_rack_size * (storage::kMaxRingDomainCount / storage::kMaxParityCount) <= nodes.size()) return half_indexes;
   const std::size_t domain_count = half_indexes.size();
@@ -61,7 +65,9 @@ std::optional<DomainIndexes> halve_racks(std::span<const NodeLocation> nodes) {
 
 }  // namespace
 
-bool can_spread_over_racks(std::span<const NodeLocation> nodes) { return halve_racks(nodes).has_value(); }
+bool can_spread_over_racks(std::span<const NodeLocation> nodes, RackPolicy policy) {
+  return halve_racks(nodes, policy).has_value();
+}
 
 bool can_stay_in_racks(std::span<const NodeLocation> nodes) {
   const RackContents racks = count_nodes(nodes);
@@ -73,7 +79,7 @@ bool can_stay_in_racks(std::span<const NodeLocation> nodes) {
 
 pb::ParityPlan locate_parity_members(std::span<const NodeLocation> nodes, RackPolicy policy) {
   DomainIndexes domain_indexes;
-  if (policy == RackPolicy::kSpread) domain_indexes = halve_racks(nodes).value_or(DomainIndexes());
+  if (policy != RackPolicy::kLocal) domain_indexes = halve_racks(nodes, policy).value_or(DomainIndexes());
   std::map<std::string_view, std::uint32_t> rack_indexes;
   pb::ParityPlan plan;
   for (const NodeLocation& node : nodes) {
@@ -96,7 +102,8 @@ double estimate_parity_fraction(std::span<const NodeLocation> nodes, RackPolicy 
 std::optional<SortShape> choose_rack_local_parity(std::span<const pb::NodeHardware> nodes,
                                                   std::span<const NodeLocation> locations, const SortShape& shape,
                                                   const SortScenario& scenario) {
-  if (!shape.has_output_parity || can_spread_over_racks(locations) || !can_stay_in_racks(locations))
+  const RackPolicy policy = get_rack_policy(/*is_rack_local=*/false, shape.keeps_rack_protection);
+  if (!shape.has_output_parity || can_spread_over_racks(locations, policy) || !can_stay_in_racks(locations))
     return std::nullopt;
   SortShape local_shape = shape;
   local_shape.is_protection_inside_racks = true;

@@ -12,6 +12,8 @@ namespace pipesort::plan {
 // The replicas of a larger rack stay in it, because the others would get too many. This leaves two equal racks some
 // room for lost nodes.
 inline constexpr double kMaxReplicatedRackFraction = 0.6;
+// The limit for a dataset with keeps_rack_protection. One lost node takes no cluster from the limit above beyond it.
+inline constexpr double kMaxKeptRackFraction = 0.75;
 
 struct NodeLocation {
   std::string_view failure_domain;
@@ -22,17 +24,21 @@ struct NodeLocation {
 enum class RackPolicy : std::uint8_t {
   // A group has at most two columns in each rack, if can_spread_over_racks().
   kSpread,
+  // The same, but also if the groups become narrow, and take more space.
+  kRequiredSpread,
   // A group lies in one rack, so that its units pass no uplink. Only nodes that their racks have left over are mixed.
   kLocal,
 };
 
-inline RackPolicy get_rack_policy(bool is_rack_local) {
-  return is_rack_local ? RackPolicy::kLocal : RackPolicy::kSpread;
+inline RackPolicy get_rack_policy(bool is_rack_local, bool keeps_rack_protection) {
+  if (is_rack_local) return RackPolicy::kLocal;
+  return keeps_rack_protection ? RackPolicy::kRequiredSpread : RackPolicy::kSpread;
 }
 
 // Returns whether groups of `nodes` can survive the loss of any rack in nearly the same space. That holds if no rack
 // has more than an eighth of the nodes, and still after one of those racks, or a tenth of the nodes, is lost.
-bool can_spread_over_racks(std::span<const NodeLocation> nodes);
+// Under kRequiredSpread it suffices that no rack exceeds kMaxKeptRackFraction.
+bool can_spread_over_racks(std::span<const NodeLocation> nodes, RackPolicy policy = RackPolicy::kSpread);
 
 // Returns whether there are several racks, and nearly all nodes are in racks with enough failure domains for a group.
 bool can_stay_in_racks(std::span<const NodeLocation> nodes);

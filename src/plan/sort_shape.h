@@ -23,6 +23,9 @@ struct SortShape {
   double output_parity_fraction = 0;
   // The output's replicas or parity groups stay inside the racks, and so do not load the uplinks.
   bool is_protection_inside_racks = false;
+  // As in pb::DatasetHeader: of the output, and of some input.
+  bool keeps_rack_protection = false;
+  bool input_keeps_rack_protection = false;
   pb::ExchangeRoute exchange_route = pb::ExchangeRoute::automatic;
   // A recovery round scans all records, but sorts only this part of them.
   double sorted_fraction = 1;

@@ -26,6 +26,12 @@ double get_disk_bytes_per_record(const SortShape& shape) {
   return (shape.record_size * shape.get_output_disk_factor() + record::kOrdinalSize) * kFormatOverheadFactor;
 }
 
+// Returns the factor by which the range of a node grows if only `remaining_count` nodes are left.
+double get_range_factor(const SortShape& shape, std::uint32_t node_count, std::uint32_t remaining_count) {
+  const double factor = static_cast<double>(node_count) / remaining_count;
+  return shape.has_prescribed_ranges ? std::ceil(factor) : factor;
+}
+
 // Returns the most bytes that a node stores during a recovery, for each record of its planned range. The parity from
 // before a loss stays until the commit, beside that which is encoded again.
 double get_recovery_bytes_per_record(const SortShape& shape, std::uint32_t node_count) {
@@ -34,8 +40,7 @@ double get_recovery_bytes_per_record(const SortShape& shape, std::uint32_t node_
   double earlier_parity_factor = shape.output_parity_fraction;
   for (std::uint32_t loss_count = 1; loss_count <= std::min(shape.covered_loss_count, node_count - 1); ++loss_count) {
     const std::uint32_t remaining_count = node_count - loss_count;
-    double range_factor = static_cast<double>(node_count) / remaining_count;
-    if (shape.has_prescribed_ranges) range_factor = std::ceil(range_factor);
+    const double range_factor = get_range_factor(shape, node_count, remaining_count);
     remaining.output_replica_count = std::min(shape.output_replica_count, remaining_count);
     if (shape.has_output_parity) {
       remaining.output_parity_fraction = std::min(
@@ -52,13 +57,19 @@ double get_recovery_bytes_per_record(const SortShape& shape, std::uint32_t node_
 
 }  // namespace
 
+std::uint32_t count_survivable_domain_losses(const SortShape& shape) {
+  if (!shape.has_protected_input()) return 0;
+  return shape.input_column_count > 0 || shape.input_replica_count > 2 ? storage::kMaxParityCount : 1;
+}
+
 std::uint32_t count_survivable_losses(const SortShape& shape, std::span<const NodeLocation> nodes) {
   const bool has_parity = shape.input_column_count > 0;
-  std::uint32_t loss_count = has_parity || shape.input_replica_count > 2 ? storage::kMaxParityCount : 1;
+  std::uint32_t loss_count = std::max(1U, count_survivable_domain_losses(shape));
   std::map<std::string_view, std::uint32_t> rack_sizes;
   for (const NodeLocation& node : nodes) ++rack_sizes[node.rack];
+  const RackPolicy policy = get_rack_policy(/*is_rack_local=*/false, shape.input_keeps_rack_protection);
   if (rack_sizes.size() > 1 && !rack_sizes.contains("") &&
-      (shape.input_replica_count > 1 || (has_parity && can_spread_over_racks(nodes)))) {
+      (shape.input_replica_count > 1 || (has_parity && can_spread_over_racks(nodes, policy)))) {
     for (const auto& [rack, size] : rack_sizes) {
       if (size <= kMaxReplicatedRackFraction * static_cast<double>(nodes.size()))
         loss_count = std::max(loss_count, size);
@@ -83,6 +94,15 @@ SpaceReservation compute_space_reservation(const SortShape& shape, std::uint32_t
                total_count * range_fraction * kImbalanceFactor * get_recovery_bytes_per_record(shape, node_count))));
   return {.bytes = record_bytes + kFixedOverheadBytes,
           .max_output_record_count = static_cast<std::uint64_t>(record_count)};
+}
+
+std::uint64_t compute_survivor_bytes(const SortShape& shape, std::uint32_t node_count, std::uint32_t remaining_count,
+                                     double earlier_parity_bytes) {
+  const double record_count =
+      static_cast<double>(shape.record_count) / node_count * get_range_factor(shape, node_count, remaining_count);
+  return kFixedOverheadBytes +
+         static_cast<std::uint64_t>(kImbalanceFactor *
+                                    (record_count * get_disk_bytes_per_record(shape) + earlier_parity_bytes));
 }
 
 std::uint64_t get_max_output_record_count(const SortShape& shape, std::uint64_t available_bytes) {

@@ -16,6 +16,9 @@ struct SpaceReservation {
   std::uint64_t max_output_record_count = 0;
 };
 
+// Returns the number of lost failure domains that a reservation covers: as many as the input survives, up to two.
+std::uint32_t count_survivable_domain_losses(const SortShape& shape);
+
 // Returns how many of `nodes` a sort survives the loss of: one, two if its input does, or a rack if its input does.
 std::uint32_t count_survivable_losses(const SortShape& shape, std::span<const NodeLocation> nodes);
 
@@ -23,6 +26,11 @@ std::uint32_t count_survivable_losses(const SortShape& shape, std::span<const No
 // hardware. Consumed runs are released during the merge, so runs and output do not add up.
 // Throws InvalidInputError if a parameter is out of range.
 SpaceReservation compute_space_reservation(const SortShape& shape, std::uint32_t node_count, double range_fraction);
+
+// Returns the mean space that a node needs once `remaining_count` of `node_count` are left. `shape` has the protection
+// that those can give. Each still stores `earlier_parity_bytes` from before the loss.
+std::uint64_t compute_survivor_bytes(const SortShape& shape, std::uint32_t node_count, std::uint32_t remaining_count,
+                                     double earlier_parity_bytes);
 
 // Returns the largest range whose runs and output fit in `available_bytes`. A job that may use more than it has
 // reserved survives a worse sample with this limit.

@@ -1,16 +1,14 @@
-"""Known limits of the protection and the placement of output."""
+"""The protection and the placement of output."""
 
-import pytest
 from harness.records import make_records
 
 RECORDS = make_records(100_000)
 
 
-@pytest.mark.xfail(strict=True, reason="the default is parity, even where only replicas can survive a rack")
 def test_default_merge_keeps_the_rack_protection_of_replicas_on_four_racks(start_cluster):
     cluster = start_cluster(nodes=12, racks=4, disks=1, memory="64MiB")
     cluster.put_bytes("history", RECORDS)
-    cluster.run("sort", "history", "history", "--replace", expected_exit_code=None)
+    cluster.run("sort", "history", "history", "--replace")
     assert cluster.list_datasets()["history"]["survives_rack_loss"]
 
 

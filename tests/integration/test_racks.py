@@ -194,16 +194,17 @@ def test_sort_behind_slow_uplinks_survives_the_loss_of_a_rack(start_cluster, rac
     assert_same_records(cluster.get_bytes("output"), expected_records)
 
 
-def test_history_survives_a_rack_although_racks_have_rebooted_during_its_merge(start_cluster):
+@pytest.mark.parametrize("output", ["history", "output"])
+def test_history_survives_a_rack_although_racks_have_rebooted_during_its_merge(start_cluster, output):
     cluster = start_racks(start_cluster, nodes=24)
     cluster.put_bytes("history", RECORDS[:6_000_000], "--replicas", 13)
-    # The four racks that remain are too few for parity that survives one.
+    # The four racks that remain are too few for wide parity groups that survive one.
     rebooted_indexes = [index for index in range(24) if index % RACK_COUNT < 4]
     for index in rebooted_indexes:
         cluster.pause("worker", index)
     wait_until_down(cluster, len(rebooted_indexes))
     cluster.throttle_workers("20kB/s")
-    cluster.run("sort", "history", "history", "--parity", "--replace", "--job-id", JOB_ID, "--detach")
+    cluster.run("sort", "history", output, "--parity", "--replace", "--job-id", JOB_ID, "--detach")
     cluster.wait_for_status(JOB_ID, lambda status: status["phase"] != "queued", "it runs")
     for index in rebooted_indexes:
         cluster.resume("worker", index)
@@ -211,8 +212,9 @@ def test_history_survives_a_rack_although_racks_have_rebooted_during_its_merge(s
     cluster.throttle_workers("1GB/s")
     counters = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]
     destroy_rack(cluster, RACK_COUNT - 1)
-    assert "parity_encoded" in counters and "rack_protection_missing" not in counters
-    assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS[:6_000_000]))
+    # The round of a replacement has formed narrow groups instead.
+    assert ("parity_encoded" in counters) == (output != "history") and "rack_protection_missing" not in counters
+    assert_same_records(cluster.get_bytes(output), sort_records(RECORDS[:6_000_000]))
 
 
 @pytest.mark.parametrize("memory", ["64MiB", "2GiB"], ids=["no reserve", "reserve"])

@@ -9,7 +9,7 @@ from harness.corruption import corrupt_runs, create_mapped_file
 from harness.network import COORDINATORS, Network
 from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records, split_records
 from harness.small_disks import mount_tmpfs, resize_disk
-from harness.sort_passes import count_passes, wait_for_passes
+from harness.sort_passes import wait_for_passes
 from harness.waiting import wait_until
 
 # Large enough to spill.
@@ -163,14 +163,17 @@ def test_worker_is_lost_while_chunks_are_fetched(cluster, lost_index):
     assert counters["member_lost"] == 1 and (lost_index == FAULTY_INDEX or counters["bytes_fetched"] > 0)
 
 
-@pytest.mark.parametrize("output_replica_count", [1, 2])
-def test_target_of_offloaded_output_is_lost(cluster, output_replica_count):
+@pytest.mark.parametrize("output_replica_count, slow_bandwidth", [(1, "250kB/s"), (2, "500kB/s")])
+def test_target_of_offloaded_output_is_lost(cluster, output_replica_count, slow_bandwidth):
     load_input(cluster)
+    # The planner does not know of this, so the worker gets a whole range, and lags from the start of its merge.
+    cluster.throttle_workers(slow_bandwidth, [FAULTY_INDEX])
     submit_sort(cluster, output_replica_count)
-    wait_for_phase(cluster, "merge")
-    cluster.throttle_workers("500kB/s", [FAULTY_INDEX])
-    cluster.wait_for_status(JOB_ID, lambda status: "output_offloaded" in status["counters"], "output is offloaded")
-    wait_for_passes(cluster, JOB_ID, count_passes(cluster.run_json("status", JOB_ID)) + 0.2)
+
+    def has_offloaded_stripes(status):
+        return "output_offloaded" in status["counters"] and status["nodes"][FAULTY_INDEX]["output_record_count"] > 2e4
+
+    cluster.wait_for_status(JOB_ID, has_offloaded_stripes, "output is offloaded", timeout_seconds=180)
     cluster.kill("worker", PEER_INDEX)
     cluster.throttle_workers(DISK_BANDWIDTH)
     counters = finish_sort(cluster)

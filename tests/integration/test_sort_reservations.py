@@ -89,6 +89,21 @@ def test_small_failure_domain_needs_room_for_the_replicas_of_a_large_one(start_s
     assert not {"dataset_degraded", "replicas_copied"} & set(cluster.run_json("sort", *arguments)["counters"])
 
 
+def test_slow_worker_is_left_out_although_the_runs_fill_the_disks(start_cluster):
+    options = {"disks": 1, "memory": "64MiB", "disk_bandwidth": "10MB/s", "link_bandwidth": "40MB/s"}
+    with use_small_disks(start_cluster(nodes=4, **options)) as cluster:
+        cluster.throttle_workers("1GB/s")
+        cluster.run("generate", "input", "--records", 4_000_000)
+        arguments = ["input", "output", "--replicas", 1, "--exchange", "direct"]
+        set_free_space(cluster, 1.02 * get_reserved_bytes(cluster, *arguments))
+        cluster.throttle_workers("10MB/s")
+        cluster.run("sort", *arguments, "--job-id", JOB_ID, "--detach")
+        wait_for_passes(cluster, JOB_ID, 0.5)
+        cluster.throttle_link(1, "200kB/s")
+        cluster.wait_for_status(JOB_ID, lambda status: "member_slow" in status["counters"], "the worker is left out")
+        assert finish_sort(cluster, "output")["member_slow"] == 1
+
+
 def test_preempted_sort_keeps_its_space(start_small_cluster):
     cluster = start_small_cluster(3)
     cluster.run("generate", "input", "--records", 900_000)
@@ -137,7 +152,6 @@ def test_upload_cannot_take_the_space_for_a_second_loss(start_small_cluster, tmp
     upload.wait(expected_exit_code=EXIT_REFUSED)
 
 
-@pytest.mark.xfail(strict=False, reason="a reservation counts lost workers and racks, but not failure domains")
 def test_admitted_sort_has_room_after_the_loss_of_a_failure_domain(start_small_cluster):
     cluster = start_small_cluster(9)
     cluster.stop()

@@ -81,7 +81,7 @@ void add_parity_condition(const storage::ParityIndex& index, const WorkerPresenc
     if (workers.at(replica.worker()).is_draining) draining_workers.insert(replica.worker());
     return !workers.at(replica.worker()).is_draining;
   });
-  if (condition.survives_rack_loss == false && can_parity_survive_rack_loss(workers)) {
+  if (condition.survives_rack_loss == false && can_parity_survive_rack_loss(workers, get_rack_policy(header))) {
     condition.is_repairable = true;
     condition.needs_encoding = !has_absent_replica;
   }

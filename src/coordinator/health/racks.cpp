@@ -17,16 +17,20 @@ bool has_racks(const WorkerMap& workers) {
   return racks.size() > 1 && !racks.contains("");
 }
 
-bool can_parity_survive_rack_loss(const WorkerMap& workers) {
-  return has_racks(workers) && plan::can_spread_over_racks(list_locations(list_writable_workers(workers)));
+bool can_parity_survive_rack_loss(const WorkerMap& workers, plan::RackPolicy policy) {
+  return has_racks(workers) && plan::can_spread_over_racks(list_locations(list_writable_workers(workers)), policy);
 }
 
-bool can_replicas_cross_racks(std::span<const std::string_view> node_racks) {
+plan::RackPolicy get_rack_policy(const pb::DatasetHeader& header) {
+  return plan::get_rack_policy(/*is_rack_local=*/false, header.keeps_rack_protection());
+}
+
+bool can_replicas_cross_racks(std::span<const std::string_view> node_racks, double max_rack_fraction) {
   std::map<std::string_view, double> node_counts;
   double max_count = 0;
   for (const std::string_view rack : node_racks) max_count = std::max(max_count, ++node_counts[rack]);
   return node_counts.size() > 1 && !node_counts.contains("") &&
-         max_count <= plan::kMaxReplicatedRackFraction * static_cast<double>(node_racks.size());
+         max_count <= max_rack_fraction * static_cast<double>(node_racks.size());
 }
 
 std::string get_relay_location(const WorkerInfo& worker) {

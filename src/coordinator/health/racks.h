@@ -14,10 +14,14 @@ std::vector<plan::NodeLocation> list_locations(std::span<const WorkerInfo* const
 bool has_racks(const WorkerMap& workers);
 
 // Returns whether parity on the workers that accept data can survive the loss of any rack.
-bool can_parity_survive_rack_loss(const WorkerMap& workers);
+bool can_parity_survive_rack_loss(const WorkerMap& workers, plan::RackPolicy policy = plan::RackPolicy::kSpread);
+
+// Returns the policy for encoding the stored files of a dataset.
+plan::RackPolicy get_rack_policy(const pb::DatasetHeader& header);
 
 // Returns whether further replicas can all go to other racks. `node_racks` has the rack of each node that accepts data.
-bool can_replicas_cross_racks(std::span<const std::string_view> node_racks);
+bool can_replicas_cross_racks(std::span<const std::string_view> node_racks,
+                              double max_rack_fraction = plan::kMaxReplicatedRackFraction);
 
 // Returns the worker's rack, or else the host of its address. The second hop of a two-hop exchange stays within that,
 // so a record passes the uplinks only once.

@@ -395,7 +395,7 @@ std::string DatasetRepair::describe_remaining_damage() const {
     return fmt::format("dataset {} has tolerated_loss_count={}, but parity_count={}: {}", header.name(),
                        get_staying_tolerance(index, workers), header.parity_count(), cause);
   }
-  if (lacks_rack || (has_parity() && can_parity_survive_rack_loss(workers) &&
+  if (lacks_rack || (has_parity() && can_parity_survive_rack_loss(workers, get_rack_policy(header)) &&
                      get_staying_tolerance(index, workers, &WorkerInfo::rack) < 1)) {
     return fmt::format("dataset {} does not survive the loss of a rack: {}", header.name(), cause);
   }

@@ -4,6 +4,7 @@
 
 #include "coordinator/core/imported_file_set.h"
 #include "coordinator/core/lease_table.h"
+#include "coordinator/health/protection.h"
 #include "coordinator/health/slow_parts.h"
 #include "coordinator/leader/drain_monitor.h"
 #include "coordinator/leader/expiry.h"
@@ -254,8 +255,10 @@ pb::Prediction Coordinator::predict_sort(const pb::SortRequest& request) const {
   *job_request.mutable_sort() = request;
   state_->queue.check_names(job_request);
   const auto get_manifest = [&](const std::string& name) { return cluster.datasets.get_by_name(name)->get_manifest(); };
-  const SortParameters parameters = resolve_sort_parameters(request, get_manifest, cluster.membership.get_workers());
   const WorkerMap& workers = cluster.membership.get_workers();
+  SortParameters parameters = resolve_sort_parameters(request, get_manifest, workers);
+  parameters.shape.keeps_rack_protection =
+      cluster.datasets.has_name(request.output()) && must_keep_rack_protection(get_manifest(request.output()), workers);
   return check_and_predict_sort(parameters, workers,
                                 state_->queue.has_budget_holder() ? SpaceLedger(workers) : cluster.space);
 }

@@ -22,10 +22,10 @@ pb::ParityPlan make_parity_plan(std::span<const ParityNode> nodes, plan::RackPol
   return plan;
 }
 
-std::vector<double> estimate_parity_bytes(std::span<const ParityNode> nodes) {
+std::vector<double> estimate_parity_bytes(std::span<const ParityNode> nodes, plan::RackPolicy policy) {
   std::vector<double> data_bytes(nodes.size());
   std::ranges::transform(nodes, data_bytes.begin(), &ParityNode::data_bytes);
-  return storage::ParityTopology(make_parity_plan(nodes), 0).estimate_parity_bytes(data_bytes);
+  return storage::ParityTopology(make_parity_plan(nodes, policy), 0).estimate_parity_bytes(data_bytes);
 }
 
 TaskSpecs plan_parity_finish(std::uint64_t encoding_id, const std::vector<std::string>& accumulators,

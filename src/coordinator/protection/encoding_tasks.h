@@ -20,10 +20,10 @@ struct ParityNode {
 };
 
 // Returns a plan of one layout that has only its members, in the order of `nodes`.
-pb::ParityPlan make_parity_plan(std::span<const ParityNode> nodes, plan::RackPolicy policy = plan::RackPolicy::kSpread);
+pb::ParityPlan make_parity_plan(std::span<const ParityNode> nodes, plan::RackPolicy policy);
 
 // Returns the parity bytes that each of `nodes` will store.
-std::vector<double> estimate_parity_bytes(std::span<const ParityNode> nodes);
+std::vector<double> estimate_parity_bytes(std::span<const ParityNode> nodes, plan::RackPolicy policy);
 
 // Returns a task for each of `accumulators` that is live, which makes it sync its parity files.
 TaskSpecs plan_parity_finish(std::uint64_t encoding_id, const std::vector<std::string>& accumulators,

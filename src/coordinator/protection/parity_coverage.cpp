@@ -25,7 +25,7 @@ ParityCoverage::ParityCoverage(const pb::Manifest& manifest, const WorkerMap& wo
                                DrainPolicy policy) {
   std::unordered_map<std::uint64_t, const std::string*> domains;
   std::unordered_map<std::uint64_t, const std::string*> racks;
-  const bool covers_racks = can_parity_survive_rack_loss(workers);
+  const bool covers_racks = can_parity_survive_rack_loss(workers, get_rack_policy(manifest.header()));
   const auto add_domain = [&](const pb::DataFile& file, bool accepts_draining) {
     for (const pb::Replica& replica : file.replicas()) {
       if (!is_replica_usable(workers, file.id(), replica)) continue;

@@ -54,7 +54,7 @@ PendingUnits list_pending_units(const pb::Manifest& manifest, const ParityCovera
   return pending;
 }
 
-// Adds accumulators from the racks that have the fewest of `nodes`, until the groups can survive the loss of a rack.
+// Adds accumulators from the racks that have the fewest of `nodes`, until wide groups can survive the loss of a rack.
 void add_accumulators_of_other_racks(const ReplicaPlacement& placement, const WorkerMap& workers,
                                      std::map<std::string, ParityNode>& nodes) {
   std::vector<const WorkerInfo*> members;
@@ -73,7 +73,7 @@ void add_accumulators_of_other_racks(const ReplicaPlacement& placement, const Wo
 // Returns the senders, and as many further accumulators as give the rings enough failure domains. More would only
 // spread the units over more rows.
 std::vector<ParityNode> choose_nodes(const PendingUnits& pending, const ReplicaPlacement& placement,
-                                     const WorkerMap& workers) {
+                                     const WorkerMap& workers, const pb::DatasetHeader& header) {
   std::map<std::string, ParityNode> nodes;
   for (const auto& [name, bytes] : pending.bytes_by_worker) nodes[name] = {&workers.at(name), {}, bytes};
   std::set<std::string_view> accumulator_domains;
@@ -88,7 +88,8 @@ std::vector<ParityNode> choose_nodes(const PendingUnits& pending, const ReplicaP
       nodes[node.name].disk_indexes = node.disk_indexes;
     }
   }
-  if (can_parity_survive_rack_loss(workers)) add_accumulators_of_other_racks(placement, workers, nodes);
+  if (can_parity_survive_rack_loss(workers, get_rack_policy(header)))
+    add_accumulators_of_other_racks(placement, workers, nodes);
   std::vector<ParityNode> list;
   list.reserve(nodes.size());
   const DiskIdSet slow_disks = select_slow_disks(workers);
@@ -109,7 +110,7 @@ pb::ParityPlan make_encoding_plan(const std::vector<ParityNode>& nodes, const pb
                                   const PendingUnits& pending) {
   std::uint32_t max_layout_count = plan::kPreferredSegmentCount;
   for (const auto& [disk, file_count] : pending.file_counts) max_layout_count = std::max(max_layout_count, file_count);
-  pb::ParityPlan plan = make_parity_plan(nodes);
+  pb::ParityPlan plan = make_parity_plan(nodes, get_rack_policy(header));
   plan.set_dataset_id(header.dataset_id());
   plan.set_record_size(header.record_size());
   plan.set_unit_record_count(header.parity_unit_record_count());
@@ -124,7 +125,7 @@ pb::ParityPlan make_encoding_plan(const std::vector<ParityNode>& nodes, const pb
 // Adds the parity files to `space`.
 SpaceRequirement plan_space(const std::vector<ParityNode>& nodes, const pb::DatasetHeader& header,
                             std::uint64_t byte_count, SpaceRequirement space) {
-  const std::vector<double> parity_bytes = estimate_parity_bytes(nodes);
+  const std::vector<double> parity_bytes = estimate_parity_bytes(nodes, get_rack_policy(header));
   std::set<std::string_view> domains;
   for (const ParityNode& node : nodes) domains.insert(node.worker->failure_domain);
   const std::uint32_t layout_count = plan::count_parity_layouts(
@@ -190,11 +191,11 @@ void ParityEncoding::start_attempt() {
     avoided_workers_.clear();
   const pb::DatasetHeader& header = result_.manifest.header();
   const auto plan_placement_space = [&](const ReplicaPlacement& placement) {
-    return plan_space(choose_nodes(pending, placement, workers), header, pending.byte_count, other_space_);
+    return plan_space(choose_nodes(pending, placement, workers, header), header, pending.byte_count, other_space_);
   };
   const DiskIdSet full_disks = find_full_disks(context_, tolerance + 1, plan_placement_space, avoided_workers_);
   const std::vector<ParityNode> nodes =
-      choose_nodes(pending, make_placement(workers, avoided_workers_, full_disks), workers);
+      choose_nodes(pending, make_placement(workers, avoided_workers_, full_disks), workers, header);
   try {
     context_.reserve_space(plan_space(nodes, header, pending.byte_count, other_space_));
   } catch (const InsufficientSpaceError& error) {

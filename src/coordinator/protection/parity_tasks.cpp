@@ -276,7 +276,7 @@ class RebuildPlanner {
   const std::set<std::string>& avoided_workers_;
   const DiskIdSet& avoided_disks_;
   const DiskIdSet slow_disks_ = select_slow_disks(workers_);
-  const bool covers_racks_ = can_parity_survive_rack_loss(workers_);
+  const bool covers_racks_ = can_parity_survive_rack_loss(workers_, get_rack_policy(header_));
   PlannedSpace space_{workers_};
   RebuildReads reads_{workers_};
   // By file ID: a worker that has a usable replica and is not draining, or the planned target.

@@ -55,7 +55,8 @@ bool survives_rack_loss(ManifestPointer manifest, const WorkerMap& workers) {
 }
 
 bool has_file_in_one_rack(const pb::Manifest& manifest, const WorkerMap& workers) {
-  const ReplicationTarget target = get_replication_target(manifest.header(), workers);
+  ReplicationTarget target = get_replication_target(manifest.header(), workers);
+  target.crosses_racks |= manifest.header().keeps_rack_protection();
   return target.crosses_racks && std::ranges::any_of(list_files(manifest), [&](const pb::DataFile* file) {
            return target.lacks_rack(get_replica_spread(*file, workers, DrainPolicy::kKeep));
          });
@@ -67,10 +68,10 @@ bool lacks_rack_protection(const pb::Manifest& manifest, const WorkerMap& worker
   for (const auto& [name, worker] : workers) {
     if (!worker.is_draining) staying_workers.push_back(&worker);
   }
-  const bool is_possible =
-      manifest.header().parity_count() > 0
-          ? can_parity_survive_rack_loss(workers) || plan::can_spread_over_racks(list_locations(staying_workers))
-          : has_file_in_one_rack(manifest, workers);
+  const bool is_possible = manifest.header().parity_count() > 0
+                               ? manifest.header().keeps_rack_protection() || can_parity_survive_rack_loss(workers) ||
+                                     plan::can_spread_over_racks(list_locations(staying_workers))
+                               : has_file_in_one_rack(manifest, workers);
   return is_possible && !survives_rack_loss(borrow_manifest(manifest), workers);
 }
 
@@ -83,7 +84,10 @@ void PreCommit::enable_eviction(const std::set<std::string>& evicted_workers, st
 
 void PreCommit::start(pb::Manifest manifest, Callback on_done) {
   result_ = {.manifest = std::move(manifest)};
-  result_.manifest.mutable_header()->set_dataset_id(context_.get_output_dataset_id());
+  pb::DatasetHeader& header = *result_.manifest.mutable_header();
+  header.set_dataset_id(context_.get_output_dataset_id());
+  header.set_keeps_rack_protection(get_requested_tolerance(header) > 0 &&
+                                   must_keep_rack_protection(context_.find_replaced_dataset(), context_.get_workers()));
   on_done_ = std::move(on_done);
   failed_rebuild_count_ = 0;
   has_repeated_encoding_ = false;
@@ -292,12 +296,11 @@ std::string PreCommit::check_protection() {
   std::string failure;
   if (tolerance_ < std::min(kRequiredParityTolerance, get_reachable_tolerance(header, workers))) {
     failure = "some units have no parity";
-  } else if (const int previous = replaced ? get_staying_tolerance(storage::ParityIndex(replaced), workers) : 0;
-             tolerance_ < previous) {
+  } else if (const int previous = replaced ? get_tolerance(replaced, workers) : 0; tolerance_ < previous) {
     failure = fmt::format("the output has tolerated_loss_count={}, and would replace dataset {} with {}", tolerance_,
                           replaced->header().name(), previous);
-  } else if (lacks_rack_protection_ && (!has_parity() || can_parity_survive_rack_loss(workers)) && replaced &&
-             replaced->header().tally().record_count() > 0 && survives_rack_loss(replaced, workers)) {
+  } else if (lacks_rack_protection_ && replaced && replaced->header().tally().record_count() > 0 &&
+             survives_rack_loss(replaced, workers)) {
     failure = fmt::format("the output does not survive the loss of a rack, and would replace dataset {}, which does",
                           replaced->header().name());
   } else if (can_improve_parity() && !std::exchange(has_repeated_encoding_, true)) {
@@ -315,7 +318,8 @@ bool PreCommit::can_improve_parity() const {
   const WorkerMap& workers = context_.get_workers();
   return has_parity() && !is_encoding_out_of_space_ &&
          (tolerance_ < get_reachable_tolerance(result_.manifest.header(), workers) ||
-          (lacks_rack_protection_ && can_parity_survive_rack_loss(workers)));
+          (lacks_rack_protection_ &&
+           can_parity_survive_rack_loss(workers, get_rack_policy(result_.manifest.header()))));
 }
 
 void PreCommit::finish() {

@@ -16,11 +16,19 @@ std::vector<const WorkerInfo*> list_other_workers(const WorkerMap& workers, cons
   return others;
 }
 
+// Returns the records whose output on `receivers` needs no further space, or nothing before the first round.
+std::optional<std::uint64_t> count_stored_records(const plan::SortShape& shape, WorkerList receivers,
+                                                  const pb::SortProgress& progress, double round_bytes) {
+  if (progress.round_count() == 0) return std::nullopt;
+  const double bytes_per_record = shape.record_size * fit_protection(shape, receivers).get_output_disk_factor();
+  return count_finished_records(progress) + static_cast<std::uint64_t>(round_bytes / bytes_per_record);
+}
+
 }  // namespace
 
 std::set<std::string> choose_avoided_workers(const SortParameters& parameters, const WorkerMap& workers,
                                              const SpaceLedger& ledger, const std::string& job_id,
-                                             const pb::SortProgress& progress) {
+                                             const pb::SortProgress& progress, double round_bytes) {
   std::vector<const WorkerInfo*> slow_workers = list_writable_workers(workers);
   const plan::SortShape& shape = parameters.shape;
   const std::size_t min_domain_count =
@@ -37,9 +45,8 @@ std::set<std::string> choose_avoided_workers(const SortParameters& parameters, c
     names.insert(worker->name);
     const std::vector<const WorkerInfo*> others = list_other_workers(workers, names);
     if (count_failure_domains(others) < min_domain_count ||
-        !has_space_for_sort(
-            parameters, others, ledger, job_id,
-            progress.round_count() > 0 ? std::optional(count_finished_records(progress)) : std::nullopt)) {
+        !has_space_for_sort(parameters, others, ledger, job_id,
+                            count_stored_records(shape, others, progress, round_bytes))) {
       names.erase(worker->name);
     }
   }
@@ -53,10 +60,11 @@ std::vector<const WorkerInfo*> list_sort_candidates(const SortParameters& parame
       list_other_workers(workers, choose_avoided_workers(parameters, workers, ledger, job_id, {})));
 }
 
-void update_avoided_workers(JobContext& context, const SortParameters& parameters, pb::SortProgress& progress) {
+void update_avoided_workers(JobContext& context, const SortParameters& parameters, pb::SortProgress& progress,
+                            double round_bytes) {
   const WorkerMap& workers = context.get_workers();
-  std::set<std::string> names =
-      choose_avoided_workers(parameters, workers, context.get_space_ledger(), context.get_job_id(), progress);
+  std::set<std::string> names = choose_avoided_workers(parameters, workers, context.get_space_ledger(),
+                                                       context.get_job_id(), progress, round_bytes);
   for (auto& [name, faults] : *progress.mutable_worker_faults()) {
     if (faults.was_slow()) faults.set_was_slow(names.erase(name) > 0);
   }

@@ -58,30 +58,6 @@ plan::SortShape get_unfinished_shape(const SortParameters& parameters, WorkerLis
   return shape;
 }
 
-plan::SpaceReservation compute_reservation(const plan::SortShape& shape, WorkerList receivers) {
-  const auto node_count = static_cast<std::uint32_t>(receivers.size());
-  return plan::compute_space_reservation(fit_protection(shape, receivers), node_count, 1.0 / node_count);
-}
-
-// Returns the output replicas that each receiver stores, relative to the mean. A small failure domain or rack gets
-// those of a large one.
-std::vector<double> list_replica_loads(WorkerList receivers, std::uint32_t replica_count) {
-  std::vector<PlacementNode> nodes;
-  for (const WorkerInfo* worker : receivers) nodes.push_back({worker->name, worker->failure_domain, {0}, worker->rack});
-  const ReplicaPlacement placement(std::move(nodes));
-  std::vector<double> loads(receivers.size());
-  for (std::uint32_t index = 0; index < receivers.size(); ++index) {
-    std::set<std::vector<DiskLocation>> choices;
-    for (std::size_t file_index = 0; file_index < plan::kMaxReplicaPeerCount; ++file_index)
-      choices.insert(placement.place_file(index, file_index, replica_count));
-    for (const std::vector<DiskLocation>& locations : choices) {
-      for (const DiskLocation& location : locations)
-        loads[location.node_index] += 1 / static_cast<double>(choices.size() * locations.size());
-    }
-  }
-  return loads;
-}
-
 // A survivor has more input and larger requests. Throws RefusedError if they do not fit in its memory, even without
 // rereading, which the planner would then give up.
 void check_recovery_memory(std::span<const pb::NodeHardware> nodes, const plan::SortShape& shape,
@@ -100,25 +76,6 @@ std::vector<const WorkerInfo*> list_receivers(WorkerList candidates, const DiskI
   return receivers;
 }
 
-SpaceRequirement spread_reservation(const plan::SortShape& shape, WorkerList receivers, const DiskIdSet& full_disks) {
-  const std::uint64_t mean_bytes = compute_reservation(shape, receivers).bytes;
-  const std::vector<double> loads = shape.output_replica_count > 1
-                                        ? list_replica_loads(receivers, shape.output_replica_count)
-                                        : std::vector(receivers.size(), 1.0);
-  SpaceRequirement requirement;
-  for (auto load = loads.begin(); const WorkerInfo* worker : receivers) {
-    const std::uint64_t bytes =
-        mean_bytes + static_cast<std::uint64_t>(std::max(0.0, *load++ - 1) * static_cast<double>(mean_bytes));
-    const std::vector<std::uint32_t> disk_indexes = worker->list_writable_disks(full_disks);
-    std::vector<std::uint64_t>& disk_bytes = requirement[worker->name];
-    disk_bytes.resize(worker->disks.size());
-    for (const std::uint32_t index : disk_indexes) {
-      disk_bytes[index] = divide_rounding_up(bytes, disk_indexes.size());
-    }
-  }
-  return requirement;
-}
-
 // Full disks may cost receivers, but not protection.
 DiskIdSet find_full_disks(const plan::SortShape& shape, WorkerList candidates, const SpaceLedger& ledger,
                           const std::string& job_id) {
@@ -132,9 +89,10 @@ DiskIdSet find_full_disks(const plan::SortShape& shape, WorkerList candidates, c
   });
 }
 
-// Sets the largest columns and units among the inputs.
+// Sets the largest columns and units among the inputs, and input_keeps_rack_protection.
 void describe_input_parity(std::span<const SortInput> inputs, plan::SortShape& shape) {
   for (const SortInput& input : inputs) {
+    shape.input_keeps_rack_protection |= input.manifest->header().keeps_rack_protection();
     for (const pb::ParityGroup& group : input.manifest->parity_groups()) {
       shape.input_column_count = std::max<std::uint32_t>(shape.input_column_count, group.columns_size());
       shape.input_unit_bytes = std::max(shape.input_unit_bytes, input.parity_index->get_unit_size());
@@ -251,12 +209,6 @@ std::vector<std::vector<double>> list_disk_input_bytes(const SortParameters& par
 
 }  // namespace
 
-std::size_t count_failure_domains(WorkerList workers) {
-  std::set<std::string_view> domains;
-  for (const WorkerInfo* worker : workers) domains.insert(worker->failure_domain);
-  return domains.size();
-}
-
 bool has_space_for_sort(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
                         const std::string& job_id, std::optional<std::uint64_t> finished_record_count) {
   plan::SortShape shape = get_unfinished_shape(parameters, candidates, finished_record_count);
@@ -265,16 +217,6 @@ bool has_space_for_sort(const SortParameters& parameters, WorkerList candidates,
   const SpaceRequirement requirement = spread_reservation(shape, candidates, {});
   return ledger.get_space_factor(job_id, requirement) >= 1 ||
          !find_full_disks(shape, candidates, ledger, job_id).empty();
-}
-
-plan::SortShape fit_protection(plan::SortShape shape, WorkerList receivers) {
-  const auto node_count = static_cast<std::uint32_t>(receivers.size());
-  shape.input_replica_count = std::min(shape.input_replica_count, node_count);
-  shape.output_replica_count = std::min(shape.output_replica_count, node_count);
-  if (!shape.has_output_parity) return shape;
-  shape.output_parity_fraction = plan::estimate_parity_fraction(
-      list_locations(receivers), plan::get_rack_policy(shape.is_protection_inside_racks));
-  return shape;
 }
 
 pb::NodeHardware get_usable_hardware(const WorkerInfo& worker) {
@@ -370,9 +312,10 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
     shape = *local_shape;
   }
   const plan::SpaceReservation reservation = compute_reservation(get_reserved_shape(shape), receivers);
+  const std::uint64_t reserved_bytes = std::ranges::min(list_reserved_bytes(get_reserved_shape(shape), receivers));
   admission.requirement = get_requirement(shape);
   const double factor = std::min(ledger.get_space_factor(job_id, admission.requirement), kMaxSpaceFactor);
-  const auto usable_bytes = static_cast<std::uint64_t>(factor * static_cast<double>(reservation.bytes));
+  const auto usable_bytes = static_cast<std::uint64_t>(factor * static_cast<double>(reserved_bytes));
   admission.max_output_record_count =
       std::max(reservation.max_output_record_count, plan::get_max_output_record_count(shape, usable_bytes));
   scenario.disk_input_bytes = list_disk_input_bytes(parameters, receivers);
@@ -386,7 +329,7 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
     check_recovery_memory(nodes, shape, unfinished_shape.covered_loss_count,
                           admission.model.prediction.exchange_route());
   admission.model.prediction.set_is_rack_local(shape.is_protection_inside_racks);
-  admission.model.prediction.set_reserved_bytes_per_node(reservation.bytes);
+  admission.model.prediction.set_reserved_bytes_per_node(reserved_bytes);
   return admission;
 }
 

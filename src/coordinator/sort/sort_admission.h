@@ -9,6 +9,7 @@
 #include "coordinator/core/space_ledger.h"
 #include "coordinator/sort/partition_control.h"
 #include "coordinator/sort/sort_inputs.h"
+#include "coordinator/sort/sort_reservation.h"
 #include "plan/cost_model.h"
 #include "proto/catalog.pb.h"
 #include "record/sort_key.h"
@@ -42,8 +43,6 @@ struct SortAdmission {
   plan::SortPlan model;
 };
 
-using WorkerList = std::span<const WorkerInfo* const>;
-
 // `candidates` must not be empty, and each must have a usable disk. Does not check that the requirement fits.
 // A sort that has been admitted has a `finished_record_count`, whose output is on the disks already. Any other also
 // needs the space and the memory for the faults that it has to survive, and RefusedError is thrown if it lacks that
@@ -55,11 +54,6 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
 // Returns whether the requirement of plan_admission() would fit. An admitted sort needs no room for a further loss.
 bool has_space_for_sort(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
                         const std::string& job_id, std::optional<std::uint64_t> finished_record_count);
-
-std::size_t count_failure_domains(WorkerList workers);
-
-// Returns the shape with the replicas and the parity that `receivers`, at least one, can have.
-plan::SortShape fit_protection(plan::SortShape shape, WorkerList receivers);
 
 // Returns the calibration of `worker` without its unusable disks.
 pb::NodeHardware get_usable_hardware(const WorkerInfo& worker);

@@ -79,12 +79,8 @@ std::uint32_t resolve_replica_count(std::uint32_t requested_count, const WorkerM
   constexpr std::uint32_t kDefaultReplicaCount = 2;
   const std::uint32_t usable_count = make_nonempty_placement(workers).get_domain_count();
   if (requested_count == 0) {
-    // A worker that is down gets its replicas from a repair when it returns.
-    std::set<std::string_view> domains;
-    for (const auto& [name, worker] : workers) {
-      if (!worker.is_draining) domains.insert(worker.failure_domain);
-    }
-    return std::min<std::uint32_t>(domains.size(), kDefaultReplicaCount);
+    // A worker that is down or draining gets its replicas from a repair when it returns.
+    return std::min<std::uint32_t>(count_known_failure_domains(workers), kDefaultReplicaCount);
   }
   if (const std::size_t known_count = count_known_failure_domains(workers); requested_count > known_count) {
     throw InvalidInputError("replica_count={} exceeds failure_domain_count={}", requested_count, known_count);

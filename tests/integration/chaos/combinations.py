@@ -83,8 +83,6 @@ COMBINATIONS = (
         {"initial_record_count": 1_600_000},
         first_faults=("crash", "disk_error"),
         free_space_factor=1.15,
-        # The other workers lack the space to take over the range of a slow one.
-        slow_link_bandwidth="3MB/s",
     ),
 )
 LONG_RUN_COMBINATIONS = (

@@ -26,7 +26,8 @@ void RoundParity::plan_parity(const plan::SortShape& shape, pb::RoundSpec& spec)
   }
   const bool is_rack_local = progress_.round().is_rack_local();
   if (is_rack_local) context_.add_event("parity_inside_racks", "the uplinks would delay the sort");
-  pb::ParityPlan& plan = *spec.mutable_parity() = make_parity_plan(nodes, plan::get_rack_policy(is_rack_local));
+  pb::ParityPlan& plan = *spec.mutable_parity() =
+      make_parity_plan(nodes, plan::get_rack_policy(is_rack_local, shape.keeps_rack_protection));
   for (int index = 0; index < plan.members_size(); ++index) {
     plan.mutable_members(index)->set_round_member_index(member_indexes[index]);
   }

@@ -33,6 +33,19 @@ bool has_irreplaceable_input(const SortParameters& parameters, const WorkerMap& 
   });
 }
 
+// Returns a lower bound for the size of the runs and the output on the active members that are not in `excluded`.
+double sum_round_bytes(const plan::SortShape& shape, const RoundMembers& members,
+                       const std::map<std::uint32_t, pb::Slowness>& excluded) {
+  double bytes = 0;
+  for (std::uint32_t index = 0; index < members.get_count(); ++index) {
+    if (!members.is_active(index) || excluded.contains(index)) continue;
+    const pb::RoundProgress& progress = members.get_progress(index);
+    const auto output_bytes = static_cast<double>(progress.output_record_count() * shape.record_size);
+    bytes += get_unmerged_run_bytes(progress, shape.record_size) + shape.output_replica_count * output_bytes;
+  }
+  return bytes;
+}
+
 }  // namespace
 
 std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remove() {
@@ -50,8 +63,9 @@ std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remo
     }
   }
   if (chosen.empty()) return {};
-  const std::set<std::string> avoided_names = choose_avoided_workers(
-      parameters_, context_.get_workers(), context_.get_space_ledger(), context_.get_job_id(), progress_);
+  const std::set<std::string> avoided_names =
+      choose_avoided_workers(parameters_, context_.get_workers(), context_.get_space_ledger(), context_.get_job_id(),
+                             progress_, sum_round_bytes(parameters_.shape, members_, chosen));
   std::erase_if(chosen, [&](const auto& entry) { return !avoided_names.contains(members_.get_name(entry.first)); });
   for (const auto& [index, slowness] : chosen) {
     (*progress_.mutable_worker_faults())[members_.get_name(index)].set_was_slow(true);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/health/protection.h"
 #include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/sort_progress.h"
 #include "coordinator/sort/unique_keys.h"
@@ -18,8 +19,11 @@ constexpr std::uint32_t kAbortedRoundsPerRound = 4;
 
 SortParameters resolve_parameters(const pb::SortRequest& request, const JobContext& context,
                                   const pb::SortProgress& progress) {
-  return resolve_sort_parameters(request, std::bind_front(&JobContext::get_input, &context), context.get_workers(),
-                                 progress);
+  SortParameters parameters = resolve_sort_parameters(request, std::bind_front(&JobContext::get_input, &context),
+                                                      context.get_workers(), progress);
+  parameters.shape.keeps_rack_protection =
+      must_keep_rack_protection(context.find_replaced_dataset(), context.get_workers());
+  return parameters;
 }
 
 std::set<std::string> list_evicted_workers(const pb::SortProgress& progress, const WorkerMap& workers) {
@@ -116,6 +120,12 @@ void SortJob::end_round() {
     // The workers keep the results for a new leader until this commit.
     context_.commit_progress(progress_);
   }
+  discarded_run_bytes_ = 0;
+  const RoundMembers& members = round_->get_members();
+  for (std::uint32_t index = 0; index < members.get_count(); ++index) {
+    if (members.is_active(index))
+      discarded_run_bytes_ += get_unmerged_run_bytes(members.get_progress(index), parameters_.shape.record_size);
+  }
   forecast_.end_round();
   round_.reset();
   for (const TaskId task_id : task_ids) context_.release_task(task_id);
@@ -200,7 +210,7 @@ void SortJob::start_round() {
                 "the sort is unfinished after round_count={} and aborted_round_count={}; last fault: {}",
                 progress_.round_count(), aborted_round_count_, progress_.last_fault());
   }
-  update_avoided_workers(context_, parameters_, progress_);
+  update_avoided_workers(context_, parameters_, progress_, discarded_run_bytes_);
   const int finished_count = progress_.finished_ranges_size();
   if (const int count = remove_lost_partitions(context_.get_workers(), parameters_.shape.record_size, progress_);
       count > 0) {
@@ -272,7 +282,6 @@ void SortJob::start_commit() {
     groups.erase(std::remove_if(groups.begin(), groups.end(), std::mem_fn(&pb::ParityGroup::is_unverified)),
                  groups.end());
   }
-  context_.reserve_space({});
   pre_commit_ = std::make_unique<PreCommit>(context_);
   if (parameters_.shape.has_protected_input())
     pre_commit_->enable_eviction(list_evicted_workers(progress_, context_.get_workers()), isolated_workers_);

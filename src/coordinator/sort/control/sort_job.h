@@ -52,6 +52,8 @@ class SortJob final : public Job {
   // Their output could not be protected, and has been sorted again once.
   std::set<std::string> isolated_workers_;
   std::uint32_t aborted_round_count_ = 0;
+  // The runs that the latest round has discarded. The workers may still report their space as used.
+  double discarded_run_bytes_ = 0;
   bool has_redone_scattered_partitions_ = false;
   std::optional<double> wait_start_seconds_;
   SortForecast forecast_{context_, parameters_, progress_};

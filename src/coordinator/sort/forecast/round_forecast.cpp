@@ -39,6 +39,11 @@ double get_spilled_bytes(const pb::RoundProgress& progress, std::uint32_t record
   return static_cast<double>(subtract_saturating(progress.work_bytes(), progress.reread_record_count() * record_size));
 }
 
+double get_unmerged_run_bytes(const pb::RoundProgress& progress, std::uint32_t record_size) {
+  const auto output_bytes = static_cast<double>(progress.output_record_count() * record_size);
+  return std::max(0.0, get_spilled_bytes(progress, record_size) - output_bytes);
+}
+
 double RoundForecast::update_estimate(const plan::SortPlan& model) {
   const double elapsed_seconds = context_.get_seconds() - std::exchange(update_seconds_, context_.get_seconds());
   const RoundRates rates = update_disks(elapsed_seconds);

@@ -14,6 +14,9 @@ namespace pipesort::coordinator {
 // Returns the bytes that a member has written to runs.
 double get_spilled_bytes(const pb::RoundProgress& progress, std::uint32_t record_size);
 
+// Returns a lower bound for the size of the member's runs that its merge has not released.
+double get_unmerged_run_bytes(const pb::RoundProgress& progress, std::uint32_t record_size);
+
 // Follows the members of `progress.round` once it has ranges, and estimates the time for the rest of it.
 class RoundForecast {
  public:
