@@ -1,5 +1,7 @@
 #include "coordinator/simulation/cluster_test.h"
+#include "plan/space.h"
 #include "storage/files/manifest_layout.h"
+#include "util/numeric.h"
 
 namespace pipesort::coordinator::simulation {
 namespace {
@@ -34,6 +36,26 @@ class SlowMemberTest : public ClusterTest, public testing::WithParamInterface<pb
   pb::JobStatus run_sort(const std::string& name, std::uint32_t replica_count = 2) {
     submit_sort(name, replica_count);
     return expect_success(name);
+  }
+
+  // Output would lower the space that the sort still needs, whereas the model's disks do not shrink.
+  void run_without_merging_until_marked(int index) {
+    for (const auto& worker : cluster_.world.workers) worker->is_merge_paused = true;
+    cluster_.run_until("the worker is marked", [&] { return is_marked(index); });
+    cluster_.run_for(2);
+    for (const auto& worker : cluster_.world.workers) worker->is_merge_paused = false;
+  }
+
+  // Gives each disk `missing_bytes` less than a sort with two replicas needs there without one of the workers.
+  void set_space_for_three_workers(std::uint64_t missing_bytes) {
+    // The reservation for two thirds of the records on three nodes covers a third on each, and no further loss.
+    const plan::SortShape shape{.record_count = kRecordCount * 2 / 3,
+                                .record_size = get_leader().get_manifest("input").header().record_size(),
+                                .output_replica_count = 2};
+    const std::uint64_t bytes = plan::compute_space_reservation(shape, 3, 1.0 / 3).bytes;
+    for (std::size_t index = 0; index < kWorkerCount; ++index) {
+      set_available_bytes(index, divide_rounding_up(bytes, cluster_.get_worker(index).disks.size()) - missing_bytes);
+    }
   }
 
   bool has_output_on(const std::string& name, const std::string& worker) {
@@ -112,9 +134,21 @@ TEST_P(SlowMemberTest, WorkerStaysIfTheOthersLackSpace) {
   generate_input(2);
   slow_down_worker(1);
   submit_sort("sort", 2);
+  set_space_for_three_workers(/*missing_bytes=*/1);
+  run_without_merging_until_marked(1);
   for (std::size_t index = 0; index < kWorkerCount; ++index) set_available_bytes(index, kMiB);
   EXPECT_EQ(get_counter(expect_success("sort"), "member_slow"), 0);
   EXPECT_TRUE(is_marked(1));
+}
+
+TEST_P(SlowMemberTest, WorkerLeavesIfTheOthersHaveJustEnoughSpace) {
+  generate_input(2);
+  slow_down_worker(1);
+  submit_sort("sort", 2);
+  set_space_for_three_workers(/*missing_bytes=*/0);
+  run_without_merging_until_marked(1);
+  EXPECT_EQ(cluster_.counters["member_slow"], 1);
+  EXPECT_EQ(get_counter(expect_success("sort"), "member_slow"), 1);
 }
 
 TEST_P(SlowMemberTest, JobEndsAtMostTwoRoundsForSlowMembers) {

@@ -91,6 +91,7 @@ void ModelBuilder::start_merge() {
 }
 
 bool ModelBuilder::is_merge_held() const {
+  if (member_.worker.is_merge_paused) return true;
   if (member_.worker.is_merge_slow && !member_.world.choose_percent(3)) return true;
   if (!is_slowest_ || limit_.kind != LimitKind::kComplete || member_.machine.get_update().is_truncated()) return false;
   for (std::uint32_t index = 0; std::cmp_less(index, member_.spec.members_size()); ++index) {

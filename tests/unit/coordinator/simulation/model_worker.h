@@ -73,6 +73,7 @@ class ModelWorker {
   // Heartbeats continue, but tasks do not advance.
   bool is_hung = false;
   bool is_merge_slow = false;
+  bool is_merge_paused = false;
   ModelLoad load;
   // Writes fail, although no disk reports a failure.
   bool are_writes_failing = false;
