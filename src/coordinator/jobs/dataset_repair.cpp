@@ -13,6 +13,14 @@
 #include "coordinator/tasks/retry_budget.h"
 
 namespace pipesort::coordinator {
+namespace {
+
+bool lacks_rack_parity(const storage::ParityIndex& index, const WorkerMap& workers) {
+  return can_parity_survive_rack_loss(workers, get_rack_policy(index.get_manifest().header())) &&
+         get_staying_tolerance(index, workers, &WorkerInfo::rack) < 1;
+}
+
+}  // namespace
 
 DatasetRepair::DatasetRepair(JobContext& context, ManifestPointer manifest, bool should_scrub)
     : context_(context),
@@ -38,7 +46,7 @@ void DatasetRepair::start_next_step() {
       start_record_scrub(/*includes_unmarked=*/false) || start_encoding() || start_parity_scrub() ||
       start_record_scrub(should_scrub_))
     return;
-  if (pb::Manifest manifest = *manifest_; remove_superseded_replicas(manifest) > 0)
+  if (pb::Manifest manifest = *manifest_; remove_superseded_replicas(manifest, lacks_parity()) > 0)
     commit_manifest(std::move(manifest));
   if (start_key_indexes()) return;
   remove_draining_key_indexes();
@@ -314,7 +322,19 @@ bool DatasetRepair::start_record_scrub(bool includes_unmarked) {
   return true;
 }
 
-std::size_t DatasetRepair::remove_superseded_replicas(pb::Manifest& manifest) const {
+// A copy may share its failure domain with other columns of its group, so it replaces the original only once that group
+// has been encoded again.
+bool DatasetRepair::lacks_parity() const {
+  if (!has_parity()) return false;
+  const auto staying = std::make_shared<pb::Manifest>(*manifest_);
+  if (remove_superseded_replicas(*staying) == 0) return false;
+  const storage::ParityIndex index(staying);
+  const WorkerMap& workers = context_.get_workers();
+  return get_staying_tolerance(index, workers) < get_reachable_tolerance(staying->header(), workers) ||
+         lacks_rack_parity(index, workers);
+}
+
+std::size_t DatasetRepair::remove_superseded_replicas(pb::Manifest& manifest, bool keeps_originals) const {
   const WorkerMap& workers = context_.get_workers();
   const ReplicationTarget target = get_replication_target(manifest.header(), workers);
   std::size_t removed_count = 0;
@@ -322,12 +342,15 @@ std::size_t DatasetRepair::remove_superseded_replicas(pb::Manifest& manifest) co
     if (!target.is_met(get_replica_spread(*file, workers, DrainPolicy::kVacate))) continue;
     removed_count += remove_replicas(*file, [&](const pb::Replica& replica) {
       const auto worker = workers.find(replica.worker());
-      if (worker == workers.end() || worker->second.is_draining) return true;
+      if (worker == workers.end()) return true;
+      if (keeps_originals && (worker->second.is_draining || !is_disk_reachable(workers, replica))) return false;
+      if (worker->second.is_draining) return true;
       // A mirror or a shared file takes no managed space, and is of use again when its worker returns.
       if (replica.has_imported() && !worker->second.is_live) return false;
       return !is_replica_usable(workers, file->id(), replica);
     });
     while (const std::optional<int> index = find_redundant_replica(*file, workers, target.domain_count)) {
+      if (keeps_originals && is_holder_draining(workers, file->replicas(*index))) break;
       file->mutable_replicas()->DeleteSubrange(*index, 1);
       ++removed_count;
     }
@@ -395,8 +418,7 @@ std::string DatasetRepair::describe_remaining_damage() const {
     return fmt::format("dataset {} has tolerated_loss_count={}, but parity_count={}: {}", header.name(),
                        get_staying_tolerance(index, workers), header.parity_count(), cause);
   }
-  if (lacks_rack || (has_parity() && can_parity_survive_rack_loss(workers, get_rack_policy(header)) &&
-                     get_staying_tolerance(index, workers, &WorkerInfo::rack) < 1)) {
+  if (lacks_rack || (has_parity() && lacks_rack_parity(index, workers))) {
     return fmt::format("dataset {} does not survive the loss of a rack: {}", header.name(), cause);
   }
   return is_checked() ? "" : fmt::format("dataset {} could not be checked: {}", header.name(), check_failure_);

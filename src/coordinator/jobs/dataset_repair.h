@@ -62,8 +62,10 @@ class DatasetRepair {
   void finish_copies();
   void apply_parity_scrub(const TaskOutcomes& outcomes);
   // Removes the unusable, draining and redundant replicas of the files that have enough others, and returns their
-  // number.
-  std::size_t remove_superseded_replicas(pb::Manifest& manifest) const;
+  // number. With `keeps_originals`, those on draining workers and on workers or disks that may return stay.
+  std::size_t remove_superseded_replicas(pb::Manifest& manifest, bool keeps_originals = false) const;
+  // Returns whether the parity is weaker without the superseded replicas than the workers allow.
+  bool lacks_parity() const;
   void remove_draining_key_indexes();
   std::string describe_remaining_damage() const;
   bool has_parity() const { return manifest_->header().parity_count() > 0; }

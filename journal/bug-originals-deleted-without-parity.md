@@ -1,0 +1,18 @@
+# A repair without room for parity deleted the original files
+
+**Found by.** An independent tester of the core, which is a model.
+
+**Symptom.** On nearly full disks, two workers were down for longer than `repair_delay`. The repair rebuilt both of their
+columns on the one worker with room, and could not encode new parity. When they returned, their intact files were
+deleted, and the dataset had `SURVIVES` 0. A drain likewise lowered it from 2 to 1.
+
+**Cause.** A copy superseded its original as soon as the file had one other replica, wherever the other columns of its
+group were.
+
+**Fix.** While the parity is weaker without them than the workers allow, the replicas on draining workers, and on workers
+or disks that may return, stay listed. After a return or an undrain, the copies are the redundant ones.
+
+**Cost.** Such a worker does not become `drained` until there is room for the parity. Nor does one that has files of an
+unavailable dataset with parity.
+
+**Test.** test_repair_without_parity_space.py.
