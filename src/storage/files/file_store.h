@@ -11,6 +11,7 @@
 #include "storage/files/managed_directory.h"
 #include "storage/files/read_observers.h"
 #include "storage/files/root_calls.h"
+#include "storage/files/scrub_log.h"
 #include "storage/files/storage_context.h"
 
 namespace pipesort::storage {
@@ -33,6 +34,7 @@ class FileStore {
   io::DiskSet& get_disks() const { return disks_; }
   const RootCalls& get_import_calls() const { return import_calls_; }
   ReadObservers& get_read_observers() { return read_observers_; }
+  ScrubLog& get_scrub_log() { return scrub_log_; }
 
   // Returns the complete managed files on the usable disks.
   std::vector<pb::StoredDataset> list_datasets() const;
@@ -88,6 +90,7 @@ class FileStore {
   const RootCalls import_calls_;
   std::vector<std::unique_ptr<ManagedDirectory>> directories_;
   ReadObservers read_observers_;
+  ScrubLog scrub_log_;
 };
 
 }  // namespace pipesort::storage

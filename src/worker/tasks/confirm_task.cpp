@@ -24,7 +24,8 @@ bool confirm_file(TaskRun& run, const pb::DataFile& file, bool reports_damage) {
 }
 
 // Reads on after a bad block, so that the DamageLog learns of all of them. A file without any leaves the log.
-void scrub_file(TaskRun& run, storage::PartitionReader::Options options, pb::DataFile file,
+// Returns whether it is intact.
+bool scrub_file(TaskRun& run, storage::PartitionReader::Options options, pb::DataFile file,
                 const std::stop_token& stop) {
   const storage::StorageContext& context = run.get_context().storage;
   storage::ManagedDirectory& directory = context.store->get_directory(file.replicas(0).disk_index());
@@ -45,13 +46,21 @@ void scrub_file(TaskRun& run, storage::PartitionReader::Options options, pb::Dat
     }
   }
   if (is_intact) directory.clear_damage(options.dataset_id, file.id());
+  return is_intact;
 }
 
 void scrub_files(TaskRun& run, const storage::PartitionReader::Options& options, const ConfirmedFiles& files,
                  const std::stop_token& stop) {
   for (const pb::DataFile* file : files) {
     try {
-      scrub_file(run, options, *file, stop);
+      const auto read_file = [&] { return scrub_file(run, options, *file, stop); };
+      storage::ManagedDirectory& directory =
+          run.get_context().storage.store->get_directory(file->replicas(0).disk_index());
+      if (directory.get_damage_log().has_file(file->id())) {
+        read_file();
+      } else {
+        run.run_scrub_check(storage::ScrubLog::Check::kBlocks, file->id(), read_file);
+      }
       confirm_file(run, *file, /*reports_damage=*/true);
     } catch (const storage::BadReplicaError& error) {
       run.add_file_failure(file->id(), error);

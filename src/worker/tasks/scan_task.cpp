@@ -5,6 +5,7 @@
 #include "record/key_values.h"
 #include "record/order_checker.h"
 #include "record/tally.h"
+#include "util/fingerprint.h"
 #include "worker/tasks/task_run.h"
 
 namespace pipesort::worker {
@@ -71,8 +72,17 @@ void run_scan_task(TaskRun& run, const std::stop_token& stop) {
   process_disk_queues(queues, stop, [&](const SectionList& sections, const std::stop_token& queue_stop) {
     for (const pb::Section* section : sections) {
       pb::DatasetTaskResult result;
-      *result.add_sections() =
-          scan_section(run, run.get_reader_options(queues.size(), section->parity_sources()), *section, queue_stop);
+      pb::SectionResult& scanned = *result.add_sections();
+      // A scrub skips only a whole partition that it has found to have this tally.
+      const pb::Tally& expected = *scanned.mutable_tally() = section->content().tally();
+      scanned.set_index(section->index());
+      run.run_scrub_check(storage::ScrubLog::Check::kRecords, compute_fingerprint(section->SerializeAsString()), [&] {
+        scanned =
+            scan_section(run, run.get_reader_options(queues.size(), section->parity_sources()), *section, queue_stop);
+        const record::Tally tally = record::Tally::from_message(scanned.tally());
+        return tally.record_count == expected.record_count() &&
+               tally.checksum == record::Tally::from_message(expected).checksum;
+      });
       run.add_result(result);
     }
   });

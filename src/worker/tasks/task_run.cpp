@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "plan/pipeline_settings.h"
+#include "storage/files/file_store.h"
 #include "storage/parity/sources.h"
 #include "util/utf8.h"
 
@@ -29,6 +30,13 @@ storage::PartitionReader::Options TaskRun::get_reader_options(std::size_t stream
           .parity = parity,
           // A bad local replica must reach the coordinator, which then sends all groups of its file.
           .can_fail_over_to_parity = false};
+}
+
+void TaskRun::run_scrub_check(storage::ScrubLog::Check check, std::uint64_t subject_id,
+                              const std::function<bool()>& is_intact) const {
+  storage::ScrubLog& log = context_.storage.store->get_scrub_log();
+  if (!log.has_passed(spec_.scrub_id(), check, subject_id) && is_intact())
+    log.mark_passed(spec_.scrub_id(), check, subject_id);
 }
 
 void TaskRun::add_result(const pb::DatasetTaskResult& result) {

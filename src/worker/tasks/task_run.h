@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "storage/files/scrub_log.h"
 #include "storage/parity/sources.h"
 #include "storage/partition/partition_reader.h"
 #include "util/concurrency/mutex.h"
@@ -35,6 +36,10 @@ class TaskRun {
   storage::PartitionReader::Options get_reader_options(std::size_t stream_count,
                                                        const pb::Manifest& parity_sources = {},
                                                        const storage::SkippedColumns& skipped_columns = {}) const;
+
+  // Calls `is_intact`, unless that has returned true earlier in the task's scrub.
+  void run_scrub_check(storage::ScrubLog::Check check, std::uint64_t subject_id,
+                       const std::function<bool()>& is_intact) const;
 
   void add_processed_bytes(std::uint64_t byte_count) { processed_bytes_ += byte_count; }
   std::uint64_t get_processed_bytes() const { return processed_bytes_; }
