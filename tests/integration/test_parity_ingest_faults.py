@@ -22,6 +22,10 @@ def use_resized_disks(cluster, disks, size_bytes):
         yield cluster.start()
 
 
+def sum_available_bytes(cluster):
+    return sum(node["disks"][0]["available_bytes"] for node in cluster.list_nodes().values())
+
+
 def test_concurrent_puts_whose_records_and_parity_fit_succeed(start_cluster, tmp_path):
     cluster = start_cluster(nodes=5, disks=1)
     (tmp_path / "records").write_bytes(RECORDS * 10)
@@ -54,9 +58,7 @@ def test_put_survives_the_loss_of_a_target_although_one_disk_is_nearly_full(star
         assert_same_records(cluster.get_bytes("input"), RECORDS * 16)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="second replicas are deleted only at the publication")
 def test_second_replicas_of_an_open_stream_leave_room_for_a_later_put(start_cluster):
-    """The writes of both puts race for the space, so the expected failure is not strict."""
     cluster = start_cluster(nodes=5, disks=1)
     with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
         stream = start_stream_put(cluster, "stream", "stream", "--parity")
@@ -66,6 +68,59 @@ def test_second_replicas_of_an_open_stream_leave_room_for_a_later_put(start_clus
         finally:
             cluster.run("cancel", "stream", expected_exit_code=None)
             stream.wait(expected_exit_code=None)
+
+
+@pytest.mark.parametrize("command", ["put", "generate", "import"])
+def test_put_succeeds_after_a_later_job_has_taken_the_space_of_its_second_replicas(start_cluster, tmp_path, command):
+    cluster = start_cluster(nodes=5, disks=1)
+    (tmp_path / "root").mkdir()
+    path = tmp_path / "root" / "later"
+    with path.open("wb") as file:
+        file.truncate(390_000_000)
+    cluster.configure("worker", 0, import_roots=[str(path.parent)])
+    options = {
+        "put": [path, "--replicas", 1],
+        "generate": ["--records", 3_900_000, "--replicas", 1],
+        "import": ["--glob", "later", "--parity", "--trailer-bytes", 150_000_000],
+    }
+    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+        stream = start_stream_put(cluster, "stream", "stream", "--parity")
+        stream.process.stdin.write(RECORDS * 6)
+        wait_until(lambda: sum_available_bytes(cluster) < 390_000_000, "the second replicas have taken the space")
+        cluster.run(command, "later", *options[command])
+        cluster.run("rm", "later")
+        wait_until(lambda: sum_available_bytes(cluster) > 400_000_000, "the parity has room")
+        stream.wait(stdin_bytes=RECORDS)
+        assert "second_replicas_released" in cluster.run_json("status", "stream")["counters"]
+        cluster.kill_workers_and_wait(0, 1)
+        assert_same_records(cluster.get_bytes("stream"), RECORDS * 7)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the allocations of a put do not survive a failover")
+def test_new_leader_releases_second_replicas(start_cluster):
+    cluster = start_cluster(nodes=5, disks=1)
+    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+        stream = start_stream_put(cluster, "stream", "stream", "--parity")
+        stream.process.stdin.write(RECORDS * 6)
+        wait_until(lambda: sum_available_bytes(cluster) < 390_000_000, "the second replicas have taken the space")
+        cluster.restart("coordinator", 0)
+        try:
+            cluster.run("generate", "later", "--records", 3_900_000, "--replicas", 1)
+        finally:
+            cluster.run("cancel", "stream", expected_exit_code=None)
+            stream.wait(expected_exit_code=None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="second replicas get only a sixth of the free space")
+def test_put_on_small_disks_survives_the_loss_of_finished_files(start_cluster):
+    cluster = start_cluster(nodes=5, disks=1, failure_timeout="3s")
+    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+        client = start_stream_put(cluster, "input", "put", "--parity")
+        client.process.stdin.write(RECORDS * 14)
+        wait_until(lambda: len({path.name for path in cluster.directory.glob("worker-*/disk-0/data/*/*.dat")}) >= 32,
+                   "most files are finished")
+        cluster.kill_workers_and_wait(0)
+        client.wait()
 
 
 @pytest.mark.parametrize("command", ["put", "generate"])

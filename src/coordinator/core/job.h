@@ -144,6 +144,8 @@ class Job {
   // Whether the job is repairing or scrubbing this dataset, as opposed to having it on its list.
   virtual bool is_repairing_dataset(std::uint64_t /*dataset_id*/) const { return false; }
 
+  // Whether the client of a put job should repeat its request for files later.
+  virtual bool is_allocation_delayed() const { return false; }
   // The client's requests for a put job. An Error is returned to the client, and fails the job too.
   virtual pb::PutAllocation allocate_put_files(const pb::PutAllocationRequest& /*request*/) { throw_not_put(); }
   virtual void commit_put(const pb::PutCommitRequest& /*request*/) { throw_not_put(); }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "coordinator/core/second_replica_usage.h"
 #include "coordinator/health/cluster_view.h"
 
 namespace pipesort::coordinator {
@@ -31,9 +32,7 @@ class SpaceLedger {
   void release_space(const std::string& job_id) { reservations_.erase(job_id); }
   // Returns the bytes that the jobs other than `job_id` have reserved on all disks.
   std::uint64_t sum_other_reservations(const std::string& job_id) const;
-  // The size of the second replicas of all puts with parity, which reserves nothing. Each put adds its own bytes, and
-  // subtracts them on destruction.
-  std::shared_ptr<std::uint64_t> get_duplicated_bytes_counter() const { return duplicated_bytes_; }
+  std::shared_ptr<SecondReplicaUsage> get_second_replica_usage() const { return second_replica_usage_; }
 
   // Returns what a job requires if it writes nothing to `full_disks`, or nothing if it cannot run without them.
   using SpacePlanner = std::function<std::optional<SpaceRequirement>(const DiskIdSet& full_disks)>;
@@ -51,7 +50,7 @@ class SpaceLedger {
  private:
   const WorkerMap& workers_;
   std::map<std::string, SpaceRequirement> reservations_;
-  std::shared_ptr<std::uint64_t> duplicated_bytes_ = std::make_shared<std::uint64_t>(0);
+  std::shared_ptr<SecondReplicaUsage> second_replica_usage_ = std::make_shared<SecondReplicaUsage>();
 };
 
 }  // namespace pipesort::coordinator

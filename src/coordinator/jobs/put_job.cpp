@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "coordinator/jobs/create_job.h"
+#include "coordinator/jobs/second_replicas.h"
 #include "coordinator/protection/encoding_tasks.h"
 #include "coordinator/protection/pre_commit.h"
 #include "coordinator/protection/replica_tasks.h"
@@ -27,6 +28,9 @@ constexpr int kMaxAllocatedFileCount = 4096;
 // parity.
 constexpr std::uint32_t kParityUploadReplicaCount = 2;
 constexpr std::uint64_t kFreeBytesPerDuplicatedByte = 6;
+// A stream has no reservation, so it asks for the space of the second replicas before it needs that. Half of
+// this is for both replicas of the files that no heartbeat has reported yet.
+constexpr std::uint64_t kMinFreeBytesPerDuplicatedByte = 4;
 // Short units and uneven groups take more parity than the estimate.
 constexpr double kParitySpaceMargin = 1.5;
 
@@ -52,18 +56,23 @@ std::uint64_t choose_stream_file_bytes(std::uint64_t allocated_bytes, std::size_
 // The bytes that a job has allocated on each disk, and by which the disk's available bytes have not fallen yet.
 class UnwrittenSpace {
  public:
-  void add_file(const WorkerMap& workers, const pb::Replica& replica, std::uint64_t byte_count) {
-    const Account initial{.initial_available_bytes = get_available_bytes(workers, replica)};
-    accounts_.try_emplace({replica.worker(), replica.disk_index()}, initial).first->second.allocated_bytes +=
-        byte_count;
+  void add_file(const WorkerMap& workers, const DiskId& disk, std::uint64_t byte_count) {
+    const Account initial{.initial_available_bytes = get_available_bytes(workers, disk)};
+    accounts_.try_emplace(disk, initial).first->second.allocated_bytes += byte_count;
   }
 
-  std::uint64_t get_bytes(const WorkerMap& workers, const pb::Replica& replica) const {
-    const auto entry = accounts_.find({replica.worker(), replica.disk_index()});
+  std::uint64_t get_bytes(const WorkerMap& workers, const DiskId& disk) const {
+    const auto entry = accounts_.find(disk);
     if (entry == accounts_.end()) return 0;
     const auto [initial_bytes, allocated_bytes] = entry->second;
-    const std::uint64_t written_bytes = initial_bytes - std::min(initial_bytes, get_available_bytes(workers, replica));
+    const std::uint64_t written_bytes = initial_bytes - std::min(initial_bytes, get_available_bytes(workers, disk));
     return allocated_bytes - std::min(allocated_bytes, written_bytes);
+  }
+
+  std::uint64_t sum_bytes(const WorkerMap& workers) const {
+    std::uint64_t byte_count = 0;
+    for (const auto& [disk, account] : accounts_) byte_count += get_bytes(workers, disk);
+    return byte_count;
   }
 
  private:
@@ -72,8 +81,10 @@ class UnwrittenSpace {
     std::uint64_t allocated_bytes = 0;
   };
 
-  static std::uint64_t get_available_bytes(const WorkerMap& workers, const pb::Replica& replica) {
-    return workers.at(replica.worker()).disks[replica.disk_index()].available_bytes();
+  static std::uint64_t get_available_bytes(const WorkerMap& workers, const DiskId& disk) {
+    // The worker may have returned with fewer disks.
+    const std::vector<pb::DiskStatus>& disks = workers.at(disk.first).disks;
+    return disk.second < disks.size() ? disks[disk.second].available_bytes() : 0;
   }
 
   std::map<DiskId, Account> accounts_;
@@ -91,8 +102,6 @@ class PutJob final : public Job {
                           request_.expected_bytes() / request_.record_size(), request_.record_size());
   }
 
-  ~PutJob() override { *total_duplicated_bytes_ -= duplicated_bytes_; }
-
   void start() override {
     header_.set_record_size(request_.record_size());
     if (is_resumed_ && request_.replica_count() > 0 && !request_.parity()) {
@@ -107,19 +116,28 @@ class PutJob final : public Job {
     if (request_.parity()) update_duplication(request_.expected_bytes());
     full_disks_ = find_full_disks(context_, get_upload_replica_count(),
                                   std::bind_front(&PutJob::plan_expected_space, this), unneeded_workers_);
-    context_.reserve_space(
-        plan_expected_space(make_nonempty_placement(context_.get_workers(), unneeded_workers_, full_disks_)));
+    upload_space_ =
+        plan_expected_space(make_nonempty_placement(context_.get_workers(), unneeded_workers_, full_disks_));
+    context_.reserve_space(upload_space_);
     context_.set_phase("upload");
     last_request_seconds_ = context_.get_seconds();
   }
 
   void handle_tick() override {
+    second_replicas_.handle_tick();
+    if (second_replicas_.is_releasing() && std::exchange(is_duplicating_, false) && !is_committing_)
+      halve_reservation();
     if (request_.parity() && has_space_contention()) last_contention_seconds_ = context_.get_seconds();
     if (space_deadline_seconds_) return start_encoding_if_ready();
     const double silent_seconds = context_.get_seconds() - last_request_seconds_;
     const double timeout_seconds = context_.get_options().lease_ttl_seconds;
     if (is_committing_ || silent_seconds <= timeout_seconds) return;
     throw Error(ErrorCode::kFailed, "the client of put has sent no request within timeout_seconds={}", timeout_seconds);
+  }
+
+  bool is_allocation_delayed() const override {
+    return release_request_seconds_ &&
+           usage_->should_wait_for_release(*release_request_seconds_, context_.get_seconds());
   }
 
   pb::PutAllocation allocate_put_files(const pb::PutAllocationRequest& request) override {
@@ -131,6 +149,7 @@ class PutJob final : public Job {
       const std::uint64_t byte_count =
           std::accumulate(counts.begin(), counts.end(), std::uint64_t{0}) * request_.record_size();
       if (is_duplicating_) update_duplication(allocated_bytes_ + byte_count);
+      request_stream_space(byte_count);
       full_disks_ = find_full_disks(context_, get_upload_replica_count(), [&](const ReplicaPlacement& placement) {
         return plan_stream_space(placement, request);
       });
@@ -144,10 +163,12 @@ class PutJob final : public Job {
       file.set_record_count(record_count);
       for (const pb::Replica& replica : place_file(placement, file_count_++)) {
         *file.add_replicas() = replica;
-        unwritten_space_.add_file(context_.get_workers(), replica, record_count * request_.record_size());
+        unwritten_space_.add_file(context_.get_workers(), {replica.worker(), replica.disk_index()},
+                                  record_count * request_.record_size());
         (*allocation.mutable_worker_addresses())[replica.worker()] =
             context_.get_workers().at(replica.worker()).address;
       }
+      second_replicas_.add_file(file);
       allocated_bytes_ += record_count * request_.record_size();
     }
     allocation.set_preferred_record_count(choose_record_count(placement));
@@ -189,7 +210,8 @@ class PutJob final : public Job {
   }
 
   bool has_space_contention() const {
-    return *total_duplicated_bytes_ > duplicated_bytes_ ||
+    return usage_->byte_count > second_replicas_.get_byte_count() ||
+           usage_->is_release_pending(context_.get_seconds()) ||
            context_.get_space_ledger().sum_other_reservations(context_.get_job_id()) > 0;
   }
 
@@ -217,11 +239,29 @@ class PutJob final : public Job {
 
   // `byte_count` is the size of all files so far and of the next ones. All puts share one limit.
   void update_duplication(std::uint64_t byte_count) {
-    const std::uint64_t total_bytes = *total_duplicated_bytes_ - duplicated_bytes_ + byte_count;
+    const std::uint64_t total_bytes = usage_->byte_count - second_replicas_.get_byte_count() + byte_count;
     is_duplicating_ = has_room(total_bytes * kFreeBytesPerDuplicatedByte);
-    if (!is_duplicating_) return;
-    duplicated_bytes_ = byte_count;
-    *total_duplicated_bytes_ = total_bytes;
+    if (is_duplicating_) second_replicas_.set_byte_count(byte_count);
+  }
+
+  // `byte_count` is the size of the next files.
+  void request_stream_space(std::uint64_t byte_count) {
+    // The deletions have raised the available bytes, so the written files would count as unwritten.
+    if (release_request_seconds_ && !std::exchange(has_waited_for_release_, true)) unwritten_space_ = {};
+    if (usage_->byte_count == 0 || has_room(unwritten_space_.sum_bytes(context_.get_workers()) + byte_count +
+                                            kMinFreeBytesPerDuplicatedByte * usage_->byte_count)) {
+      return;
+    }
+    usage_->request_release(context_.get_seconds());
+    // A put that is encoding keeps its replicas, so a stream waits only once.
+    if (!release_request_seconds_) release_request_seconds_ = context_.get_seconds();
+  }
+
+  void halve_reservation() {
+    for (auto& [worker, disk_bytes] : upload_space_) {
+      for (std::uint64_t& bytes : disk_bytes) bytes /= kParityUploadReplicaCount;
+    }
+    context_.reserve_space(context_.get_space_ledger().limit_to_available_space(context_.get_job_id(), upload_space_));
   }
 
   // Other jobs release their reservations and second replicas when they end. The workers report that space later.
@@ -239,8 +279,9 @@ class PutJob final : public Job {
 
   void start_encoding_if_ready() {
     context_.record_progress();
-    if (should_wait_for_space()) return;
+    if (should_wait_for_space()) return usage_->request_release(context_.get_seconds());
     space_deadline_seconds_.reset();
+    second_replicas_.finish(uploaded_);
     start_encoding();
   }
 
@@ -332,7 +373,9 @@ class PutJob final : public Job {
       for (const pb::Replica& replica : place_file(placement, file_index++)) {
         const bool is_first_file = disks.emplace(replica.worker(), replica.disk_index()).second;
         if (is_first_file)
-          add_required_space(space, replica, unwritten_space_.get_bytes(context_.get_workers(), replica));
+          add_required_space(
+              space, replica,
+              unwritten_space_.get_bytes(context_.get_workers(), {replica.worker(), replica.disk_index()}));
         add_required_space(space, replica, record_count * request_.record_size());
       }
     }
@@ -418,9 +461,12 @@ class PutJob final : public Job {
   pb::Manifest uploaded_;
   // Whether the next files of a put with parity get a second replica.
   bool is_duplicating_ = false;
-  std::uint64_t duplicated_bytes_ = 0;
-  const std::shared_ptr<std::uint64_t> total_duplicated_bytes_ =
-      context_.get_space_ledger().get_duplicated_bytes_counter();
+  SecondReplicas second_replicas_{context_};
+  const std::shared_ptr<SecondReplicaUsage> usage_ = context_.get_space_ledger().get_second_replica_usage();
+  // When the stream first asked for the space of second replicas.
+  std::optional<double> release_request_seconds_;
+  bool has_waited_for_release_ = false;
+  SpaceRequirement upload_space_;
   // Present while the encoding waits for space.
   std::optional<double> space_deadline_seconds_;
   // When another job last had a reservation or second replicas.

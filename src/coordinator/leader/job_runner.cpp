@@ -44,6 +44,11 @@ bool exceeds_disk_capacity(const WorkerMap& workers, const SpaceRequirement& req
   return total_bytes > 0 && required_bytes > total_bytes;
 }
 
+bool is_import_awaiting_release(const JobRunner& job) {
+  return job.get_request().has_import() &&
+         job.get_space_ledger().get_second_replica_usage()->is_release_pending(job.get_seconds());
+}
+
 // The readers of a generation that has lost its name must still outlast a draining worker.
 bool is_maintained(const ClusterState& cluster, const DatasetPin& dataset) {
   const std::string& name = dataset->get_header().name();
@@ -177,6 +182,7 @@ std::optional<Error> JobRunner::run_guarded(const std::function<void()>& action)
 }
 
 void JobRunner::start(bool may_wait_for_space, pb::SortProgress progress) {
+  if (is_import_awaiting_release(*this) && record_.status().counters().contains("space_wait")) return;
   record_progress();
   start_seconds_ = staged_seconds_ = allocation_seconds_ = get_seconds();
   is_waiting_for_space_ = false;
@@ -214,7 +220,9 @@ bool JobRunner::try_wait_for_space(bool may_wait_for_space) {
   }
   if (!shortage_seconds_) shortage_seconds_ = get_seconds();
   // The job blocks those behind it, and a busy cluster is always deleting some files, so later deletions do not count.
-  return !exceeds_capacity_ && cluster_.collector.is_reclaiming_space(*shortage_seconds_);
+  return !exceeds_capacity_ &&
+         (cluster_.collector.is_reclaiming_space(*shortage_seconds_) ||
+          cluster_.space.get_second_replica_usage()->should_wait_for_release(*shortage_seconds_, get_seconds()));
 }
 
 void JobRunner::resume(pb::SortProgress progress) {
@@ -357,6 +365,8 @@ void JobRunner::run_put_request(const std::function<void()>& action) {
 }
 
 pb::PutAllocation JobRunner::allocate_put_files(const pb::PutAllocationRequest& request) {
+  if (is_running() && !request.record_counts().empty() && job_->is_allocation_delayed())
+    throw UnavailableError("job {} is waiting for disk space", get_job_id());
   pb::PutAllocation allocation;
   run_put_request([&] { allocation = job_->allocate_put_files(request); });
   if (!allocation.files().empty()) allocation_seconds_ = get_seconds();
@@ -432,6 +442,8 @@ void JobRunner::reserve_space(const SpaceRequirement& requirement) {
   fits_alone_ = SpaceLedger(get_workers()).get_space_factor(get_job_id(), requirement) >= 1;
   exceeds_capacity_ = exceeds_disk_capacity(get_workers(), requirement);
   required_space_ = requirement;
+  if (!exceeds_capacity_ && cluster_.space.get_space_factor(get_job_id(), requirement) < 1)
+    cluster_.space.get_second_replica_usage()->request_release(get_seconds());
   if (claimed_space_ != nullptr && fits_alone_) claimed_space_->check_space(get_job_id(), requirement);
   if (!get_request().has_sort()) return cluster_.space.reserve_space(get_job_id(), requirement);
   // A sort keeps the space for further losses, which only its admission requires.
@@ -479,7 +491,15 @@ void JobRunner::handle_report(const std::string& worker, const TaskCallback& cal
   if (report.state() == pb::TaskReport::failed && report.failure().cause() == pb::TaskFailure::bad_replica) {
     mark_replica_bad(worker, report.failure().file_id());
   }
-  run_guarded([&] { callback(report); });
+  run_guarded([&] {
+    try {
+      callback(report);
+    } catch (const InsufficientSpaceError&) {
+      // An import knows its size only after the listing.
+      if (!is_import_awaiting_release(*this) || record_.status().counters().contains("space_wait")) throw;
+      request_requeue("space_wait", "a put is deleting its second replicas");
+    }
+  });
 }
 
 void JobRunner::release_task(TaskId task_id) {

@@ -72,7 +72,7 @@ bool needs_budget(const pb::TaskSpec& spec) {
   const pb::DatasetTaskSpec& task = spec.dataset();
   if (task.has_confirm()) return task.confirm().scrub();
   if (task.has_export_()) return task.export_().step() == pb::ExportTask::write;
-  return !task.has_list();
+  return !task.has_list() && !task.has_discard();
 }
 
 std::optional<std::size_t> choose_reserve_budget(const JobContext& context, const pb::JobStatus& status,
