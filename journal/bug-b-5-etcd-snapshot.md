@@ -24,6 +24,11 @@ as a removal. The leader now waits for the workers first.
 
 A second tester then let a snapshot catch up by cancelling jobs before any worker had registered. Such ends do not count.
 
+A third tester showed that the renewal kept what the leader had done before the first registration. A revived export that
+ended then had its confirmed files deleted, and a revived token removed a dataset. The renewal now drops the cleanup of such a
+job, and until a worker has registered, named clients get 503 for every change (`test_restore_before_workers.py`). They can
+still read the catalog during that time.
+
 **Cost.** One more key in the commit of a success, and one small synced write on each disk after it, in the background.
 The network protocol version is 5. If all workers lose power before that write, and etcd is then restored, that last
 success goes unnoticed.

@@ -12,6 +12,9 @@ succeeded, and refuses a difference without failing the job. That first fix was 
 contention workload found a submitter whose request was sent again after a failover, and which got its own job's success
 without ever requesting a commit. Such a client sends the comparison too.
 
+A later tester, which is a model, showed that a client that only compared its stream ignored `--expect-records`. It checks the
+counts too (`test_repeated_put_of_a_stream_checks_the_expected_count`).
+
 **Cost.** A finished put keeps about 40 more bytes in the catalog.
 
 **Tests.** `test_exit_codes.py`: the three `test_submitter_of_a_put_is_compared_*`; `test_chaos_contention.py`.

@@ -10,6 +10,10 @@ leader restored the history in the order of submission.
 
 **Fix.** Every sort's ID is listed. A finished job stores its position in the order of finishing.
 
+A later tester, which is a model, repeated a forgotten merge under its printed ID, `merge.2`, and it ran again. The list now
+also has the ID of each such attempt, with the fingerprint of its command, so that other commands may still use that ID
+(`test_forgotten_merge_is_refused_under_the_id_of_its_attempt`).
+
 **Cost.** A history's manifest grows by up to 24 bytes for each merge without `--job-id`.
 
 **Tests.** `test_job_identity.py`: `test_merge_with_a_generated_id_does_not_run_twice`,

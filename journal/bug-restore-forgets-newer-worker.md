@@ -9,6 +9,11 @@
 **Fix.** Every worker stores the names of all workers in `leader.json`, and reports them when it registers. The leader
 of a restored catalog adds the unknown ones as down.
 
+A tester of this fix, which is a model, found two faults. An adopted worker has no rack, which turned the rack rules off for
+all datasets, so `has_racks` ignores it. And a leader of an empty catalog overwrote the lists before the restore, so a worker
+keeps the names that a new catalog lacks. `test_restore_before_workers.py` shows both, and has an expected failure for the cost
+below. Ending that cost needs the age of each list, relative to the backup, and was not tried.
+
 **Cost.** One list of names in each registration. A worker that was down while another was removed can bring that name
 back after a restore. `import` then fails until `nodes remove` is repeated.
 

@@ -353,10 +353,10 @@ pb::PutCommitRequest make_commit_request(record::Tally tally) {
   return commit;
 }
 
-// Reads all of `inputs`, and returns a request without files, for the comparison with the upload of `job`.
-pb::PutCommitRequest summarize_inputs(const std::vector<record::InputSource>& inputs, std::size_t record_size,
-                                      const pb::JobStatus& job, const std::stop_token& stop) {
-  record::InputReader reader(inputs);
+// Reads and counts all inputs, and returns a request without files, for the comparison with the upload of `job`.
+pb::PutCommitRequest summarize_inputs(const UploadListing& listing, const storage::InputExpectation& expectation,
+                                      std::size_t record_size, const pb::JobStatus& job, const std::stop_token& stop) {
+  record::InputReader reader(listing.inputs);
   std::vector<std::byte> block(divide_rounding_up(kMiB, record_size) * record_size);
   record::Tally tally;
   std::uint64_t content_hash = 0;
@@ -364,21 +364,23 @@ pb::PutCommitRequest summarize_inputs(const std::vector<record::InputSource>& in
     content_hash += record::compute_content_hash(Bytes(block).first(size), record_size, tally.record_count);
     tally.add_consecutive(Bytes(block).first(size), record_size, tally.record_count);
   }
+  validate_counts(listing, reader.get_record_counts(), expectation);
   // A job of release 0.4.1 or an earlier one lacks is_upload_complete, and has stored the ordinal_hash.
   if (job.is_upload_complete()) tally.ordinal_hash = content_hash;
   return make_commit_request(tally);
 }
 
 // Returns an earlier job's success only if it has uploaded the same records.
-pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const std::vector<record::InputSource>& inputs,
-                         const std::stop_token& stop) {
+pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const UploadListing& listing,
+                         const storage::InputExpectation& expectation, const std::stop_token& stop) {
   // A stream that has been read for the comparison cannot be uploaded, so under retry_failed it counts as changed.
-  if (request.retry_failed() && !get_total_size(inputs))
+  if (request.retry_failed() && !get_total_size(listing.inputs))
     request.mutable_put()->set_source_fingerprint(generate_random_id());
   try {
     pb::JobStatus status = api.submit_job(request, stop);
     if (status.state() != pb::JobStatus::succeeded) return status;
-    const pb::PutCommitRequest summary = summarize_inputs(inputs, request.put().record_size(), status, stop);
+    const pb::PutCommitRequest summary =
+        summarize_inputs(listing, expectation, request.put().record_size(), status, stop);
     request.mutable_put()->set_source_fingerprint(summary.source_fingerprint());
     status = api.submit_job(request, stop);
     // A request that was sent again gets its own job without a check, although another client has completed it.
@@ -437,11 +439,12 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
   validate_file_counts(listing, expectation);
   request.mutable_put()->set_expected_bytes(get_total_size(listing.inputs).value_or(0));
   add_source_paths(options.paths, *request.mutable_put());
-  pb::JobStatus status = submit_put(api, request, listing.inputs, stop);
+  pb::JobStatus status = submit_put(api, request, listing, expectation, stop);
   if (is_job_finished(status)) return status;
   // The coordinator compares the request with that of the client that has completed the upload.
   const auto commit_without_upload = [&] {
-    return api.commit_put(status.job_id(), summarize_inputs(listing.inputs, layout.record_size, status, stop), stop);
+    return api.commit_put(status.job_id(), summarize_inputs(listing, expectation, layout.record_size, status, stop),
+                          stop);
   };
   const auto upload_records = [&] {
     Transfer transfer(transport, layout.record_size, options.on_progress);

@@ -31,7 +31,7 @@ class LeaderStore {
 
   const pb::WorkerNames& get_worker_names() const { return worker_names_; }
   // The next calls of accept_leader() store them in the background.
-  void set_worker_names(const pb::WorkerNames& names);
+  void set_worker_names(pb::WorkerNames names);
 
  private:
   void merge_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version);

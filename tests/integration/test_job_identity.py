@@ -5,7 +5,7 @@ import pytest
 from harness.busy_queue import end_blocking_job, start_blocking_job, start_idle_cluster
 from harness.clients import NamedClient
 from harness.exports import list_export_directories, read_export
-from harness.program import EXIT_NOT_FOUND, EXIT_REFUSED
+from harness.program import EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.puts import start_stream_put
 from harness.records import assert_same_records, make_records, sort_records
 
@@ -163,3 +163,24 @@ def test_job_id_of_another_client_does_not_refuse_a_job_without_retries(cluster)
     options = ["--records", 1, "--job-id", "taken"]
     NamedClient(cluster, "writer", "other-team").run("generate", "theirs", *options)
     cluster.run("generate", "ours", *options)
+
+
+def test_forgotten_merge_is_refused_under_the_id_of_its_attempt(start_cluster):
+    cluster = start_cluster_with_short_history(start_cluster)
+    cluster.put_bytes("history", BASE)
+    for name in ("feed", "other"):
+        cluster.put_bytes(name, FEED)
+    client = start_stream_put(cluster, "unused", "merge")
+    cluster.run("cancel", "merge")
+    client.wait(None)
+    assert cluster.run_json(*MERGE, "--job-id", "merge", "--retry-failed")["job_id"] == "merge.2"
+    run_unrelated_job(cluster)
+    assert "already contains" in cluster.run(*MERGE, "--job-id", "merge.2", expected_exit_code=EXIT_REFUSED).stderr
+    cluster.run("sort", "history", "other", "history", "--replace", "--job-id", "merge.2")
+
+
+def test_repeated_put_of_a_stream_checks_the_expected_count(cluster):
+    arguments = ["put", "counted", "-", "--job-id", "counted", "--expect-records"]
+    for _ in range(2):
+        cluster.run(*arguments, 200, stdin_bytes=FEED)
+    cluster.run(*arguments, 99, stdin_bytes=FEED, expected_exit_code=EXIT_INVALID_INPUT)

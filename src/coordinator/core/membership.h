@@ -25,6 +25,8 @@ class Membership {
   // Changes whenever a worker or a replica may have become usable or unusable.
   std::uint64_t get_version() const { return version_; }
   bool is_awaiting_workers() const { return !awaited_names_.empty(); }
+  // Only a registration can reveal that etcd has been restored from a snapshot.
+  bool may_catalog_be_outdated() const { return !has_any_registration_ && !workers_.empty(); }
   bool is_awaited(const std::string& name) const { return awaited_names_.contains(name); }
   bool is_connected(const std::string& name) const;
   // Returns null if no worker has registered on `connection`.

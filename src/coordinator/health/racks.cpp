@@ -13,7 +13,10 @@ std::vector<plan::NodeLocation> list_locations(std::span<const WorkerInfo* const
 
 bool has_racks(const WorkerMap& workers) {
   std::set<std::string_view> racks;
-  for (const auto& [name, worker] : workers) racks.insert(worker.rack);
+  for (const auto& [name, worker] : workers) {
+    // A restored catalog knows only the name of an adopted worker.
+    if (worker.is_live || !worker.disks.empty()) racks.insert(worker.rack);
+  }
   return racks.size() > 1 && !racks.contains("");
 }
 

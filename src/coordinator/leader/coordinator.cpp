@@ -395,6 +395,11 @@ void Coordinator::admit_client(const net::ClientIdentity& client) {
   state_->term.catalog.commit();
 }
 
+void Coordinator::require_current_revocations() const {
+  if (!state_->cluster.membership.may_catalog_be_outdated()) return;
+  throw UnavailableError("the new leader accepts changes from named clients only after a worker has registered");
+}
+
 pb::ClientStatus Coordinator::revoke_client(const std::string& name, std::int64_t caller_unix_ms) {
   pb::ClientStatus status = state_->cluster.clients.stage_revocation(name, caller_unix_ms);
   state_->term.catalog.commit();

@@ -96,6 +96,8 @@ class Coordinator {
 
   // Records the first use of a named client's token. Throws AuthenticationError if it has been revoked.
   void admit_client(const net::ClientIdentity& client);
+  // Throws UnavailableError while the catalog may be a snapshot that lacks a revocation.
+  void require_current_revocations() const;
   // Revokes the tokens with `name` that were created until now, or until `caller_unix_ms` if that is later.
   pb::ClientStatus revoke_client(const std::string& name, std::int64_t caller_unix_ms);
   pb::ClientList list_clients() const;

@@ -40,6 +40,12 @@ bool may_rebind_name(const pb::JobRecord& record, const RequestNames& names, con
   return is_input_name(names, name) ? is_pending_name(record, name) : name == names.output;
 }
 
+// The entry of Manifest.contained_job_ids for a client that repeats a command under the ID of one of its attempts.
+// Other commands may use that ID.
+std::string make_attempt_entry(const std::string& attempt_id, const pb::JobRecord& record) {
+  return fmt::format("{}/{:016x}", attempt_id, compute_command_fingerprint(record.status().request()));
+}
+
 }  // namespace
 
 void NameWriters::add_job(const pb::JobRecord& record) {
@@ -195,23 +201,29 @@ std::set<std::string> list_contained_job_ids(const DatasetRegistry& datasets, co
     job_ids.insert(manifest->contained_job_ids().begin(), manifest->contained_job_ids().end());
   }
   job_ids.insert(get_requested_job_id(record));
+  if (record.status().job_id() != get_requested_job_id(record))
+    job_ids.insert(make_attempt_entry(record.status().job_id(), record));
   return job_ids;
 }
 
 void refuse_contained_job(const DatasetRegistry& datasets, const pb::JobRecord& record) {
   if (!record.status().request().has_sort()) return;
   const std::string& job_id = get_requested_job_id(record);
+  const auto contains_records = [&](const pb::Manifest& manifest) {
+    return contains_job(manifest, job_id) || contains_job(manifest, make_attempt_entry(job_id, record));
+  };
   const std::vector<std::string> inputs = list_inputs(record.status().request().sort());
   for (const std::string& name : inputs) {
     const auto input = datasets.find_by_id(record.input_dataset_ids().at(name))->get_manifest();
-    if (inputs.size() == 1 || !contains_job(*input, job_id)) continue;
+    if (inputs.size() == 1 || !contains_records(*input)) continue;
     throw RefusedError("input {} already contains the records of job_id={}; another merge needs a new job_id", name,
                        job_id);
   }
   const std::string& name = record.status().request().sort().output();
   if (!datasets.has_name(name) || std::ranges::count(inputs, name) > 0) return;
   const auto output = datasets.get_by_name(name)->get_manifest();
-  if (!contains_job(*output, job_id) || is_written_by_attempt(*output, record)) return;
+  if (!contains_records(*output) || output->header().job_id() == job_id || is_written_by_attempt(*output, record))
+    return;
   throw RefusedError(
       "dataset {} already contains the records of job_id={}, and those that job {} has added would be lost; replacing "
       "it needs a new job_id",

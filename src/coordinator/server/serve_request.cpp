@@ -47,6 +47,8 @@ void authorize_request(const Route& route, const RoutePolicy& policy, const Http
     check_stored_revocation(request.client, context.catalog);
   }
   request.client.require_role(policy.role, policy.action);
+  if (route.method != "GET" && policy.role >= net::ClientRole::kWriter)
+    context.state.call(&Coordinator::require_current_revocations);
   if (!is_dataset_route(route)) return;
   const net::Access access = policy.role >= net::ClientRole::kWriter ? net::Access::kWrite : net::Access::kRead;
   request.client.require_access(access, "dataset", request.path_parameter);

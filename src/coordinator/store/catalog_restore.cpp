@@ -24,8 +24,10 @@ catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries
   if (const auto entry = entries.find(kExportLedgerKey); entry != entries.end()) {
     auto ledger = parse_catalog_entry<pb::ExportLedgerRecord>(*entry);
     auto& cleanups = *ledger.mutable_cleanups();
-    cleanups.erase(std::remove_if(cleanups.begin(), cleanups.end(), std::not_fn(&pb::ExportCleanup::has_job_ended)),
-                   cleanups.end());
+    const auto may_have_succeeded = [](const pb::ExportCleanup& cleanup) {
+      return !cleanup.has_job_ended() || cleanup.has_ended_before_registration();
+    };
+    cleanups.erase(std::remove_if(cleanups.begin(), cleanups.end(), may_have_succeeded), cleanups.end());
     entry->second = ledger.SerializeAsString();
   }
   take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix);

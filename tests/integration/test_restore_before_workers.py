@@ -1,0 +1,116 @@
+"""A restored catalog does no harm before the workers have registered, and learns the newer workers from them."""
+
+import shutil
+
+import pytest
+from harness.api import Api, configure_coordinator
+from harness.backups import copy_etcd_directory, run_catalog_command
+from harness.clients import NamedClient
+from harness.exports import list_export_directories, read_latest_export, submit_blocked_export
+from harness.program import EXIT_FAILED
+from harness.puts import wait_for_phase
+from harness.records import make_records
+from harness.waiting import wait_until
+
+RECORDS = make_records(30_000)
+
+
+def start_leader(cluster, worker_count):
+    cluster.start_process("coordinator", 0)
+    wait_until(lambda: Api(cluster).get_role() == "leader", "the coordinator leads")
+    wait_until(
+        lambda: sum(node["state"] == "up" for node in cluster.list_nodes().values()) == worker_count,
+        f"{worker_count} workers are up",
+    )
+
+
+def restore_snapshot_without_workers(cluster, path):
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "etcd-0" / "data")
+    shutil.move(path, cluster.directory / "etcd-0" / "data")
+    cluster.start_process("etcd", 0)
+    start_leader(cluster, worker_count=0)
+
+
+def restore_backup(cluster, path, worker_count):
+    cluster.kill("coordinator", 0)
+    configure_coordinator(cluster, catalog_prefix="/restored/")
+    run_catalog_command(cluster, "restore", path)
+    start_leader(cluster, worker_count)
+
+
+def wait_for_stored_name(cluster, node_index, name):
+    wait_until(lambda: name in (cluster.list_disks(node_index)[0] / "leader.json").read_text(), "the name is stored")
+
+
+def test_revived_export_that_ends_before_any_registration_keeps_its_files(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="60s")
+    cluster.put_bytes("data", RECORDS)
+    submit_blocked_export(cluster, "night", "export", "data", "night", "--job-id", "night")
+    cluster.pause("worker", 0)
+    cluster.throttle_workers("1GB/s", [2])
+    wait_for_phase(cluster, "night", "retire")
+    copy_etcd_directory(cluster, tmp_path / "etcd")
+    cluster.resume("worker", 0)
+    cluster.run("wait", "night")
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    cluster.run("cancel", "night")
+    cluster.start()
+    # The workers get the cleanups when they register, and so before the tasks of this job.
+    cluster.run("export", "data", "later")
+    assert read_latest_export(list_export_directories(cluster)) == RECORDS
+
+
+def test_revived_token_removes_nothing_before_any_registration(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1)
+    cluster.put_bytes("data", RECORDS)
+    client = NamedClient(cluster, "writer", "former")
+    copy_etcd_directory(cluster, tmp_path / "etcd")
+    cluster.run("credentials", "token", "revoke", "--name", "former")
+    cluster.run("verify", "data")
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    removal = client.spawn("rm", "data")
+    log_path = cluster.directory / "coordinator-0" / "coordinator.log"
+    wait_until(lambda: "remove_dataset" in log_path.read_text(), "the request has arrived")
+    cluster.start()
+    removal.wait(None)
+    assert "data" in cluster.list_datasets()
+
+
+@pytest.mark.parametrize("has_empty_catalog", [False, True])
+def test_adopted_worker_blocks_imports_but_not_rack_protection(start_cluster, tmp_path, has_empty_catalog):
+    cluster = start_cluster(nodes=3, racks=3, disks=1, failure_timeout="2s")
+    cluster.kill_workers_and_wait(2)
+    cluster.run("nodes", "remove", "worker-2")
+    cluster.put_bytes("data", RECORDS)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    cluster.start()
+    cluster.write_import_file(0, 0, "part-0", RECORDS)
+    cluster.kill_workers_and_wait(2)
+    wait_for_stored_name(cluster, 0, "worker-2")
+    if has_empty_catalog:
+        cluster.kill("coordinator", 0)
+        configure_coordinator(cluster, catalog_prefix="/empty/")
+        start_leader(cluster, worker_count=2)
+    # The leader has announced its names by the time it has declared this loss.
+    cluster.kill_workers_and_wait(1)
+    restore_backup(cluster, tmp_path / "backup", worker_count=1)
+    assert "worker-2" in cluster.list_nodes()
+    cluster.start_process("worker", 1)
+    wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker-1 is up")
+    assert "worker-2" in cluster.run("import", "raw", "--glob", "part-*", expected_exit_code=EXIT_FAILED).stderr
+    assert cluster.list_datasets()["data"].get("survives_rack_loss")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a list of names does not show that it is older")
+def test_worker_that_was_removed_before_the_backup_is_not_adopted(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
+    cluster.put_bytes("data", RECORDS, "--replicas", 3)
+    wait_for_stored_name(cluster, 1, "worker-2")
+    cluster.kill_workers_and_wait(1, 2)
+    cluster.run("nodes", "remove", "worker-2", "--force")
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup", worker_count=1)
+    cluster.start_process("worker", 1)
+    wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker-1 is up")
+    assert "worker-2" not in cluster.list_nodes()
