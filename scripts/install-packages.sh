@@ -8,7 +8,7 @@ declare -A packages_by_group=(
     nlohmann-json3-dev prometheus-cpp-dev libgtest-dev libgmock-dev libbenchmark-dev libfuse3-dev fuse3
     etcd-server"
   [bench]="fio iproute2 xfsprogs"
-  [test]="python3 python3-pytest python3-pytest-xdist python3-numpy python3-yaml python3-jsonschema
+  [test]="python3 python3-pytest python3-pytest-xdist python3-numpy python3-yaml python3-jsonschema python3-crc32c
     python3-selenium chromium chromium-driver bindfs etcd-client prometheus
     xfsprogs e2fsprogs nftables iproute2 libfaketime"
   [lint]="git clang libclang-rt-14-dev clang-format clang-tidy flake8 mypy shellcheck"

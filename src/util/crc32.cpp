@@ -50,4 +50,19 @@ std::uint32_t compute_crc32(Bytes bytes, std::uint32_t previous_crc) {
   return compute_library_crc32(bytes, previous_crc);
 }
 
+void DualCrc::add_bytes(Bytes bytes, std::optional<std::uint32_t> known_crc32) {
+  crc32 = known_crc32 ? *known_crc32 : compute_crc32(bytes, crc32);
+  // The library takes the size as an int.
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kGiB) {
+    auto* const data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(&bytes[offset]));
+    crc32c = ~crc32_iscsi(data, static_cast<int>(std::min<std::size_t>(kGiB, bytes.size() - offset)), ~crc32c);
+  }
+}
+
+std::uint32_t compute_dual_crc(Bytes bytes, std::uint32_t crc32) {
+  DualCrc crc;
+  crc.add_bytes(bytes, crc32);
+  return crc.get_value();
+}
+
 }  // namespace pipesort

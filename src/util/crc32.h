@@ -33,4 +33,18 @@ inline std::uint32_t compute_uncached_crc32(Bytes bytes) {
   return crc;
 }
 
+// The XOR of the CRC-32 and the CRC-32C. Records that end with their own CRC all have the same CRC of that polynomial,
+// so one polynomial alone does not notice if such records replace each other.
+struct DualCrc {
+  std::uint32_t crc32 = 0;
+  std::uint32_t crc32c = 0;
+
+  // `known_crc32` saves computing the CRC-32 of all bytes so far, including `bytes`.
+  void add_bytes(Bytes bytes, std::optional<std::uint32_t> known_crc32 = std::nullopt);
+  std::uint32_t get_value() const { return crc32 ^ crc32c; }
+};
+
+// Returns the DualCrc value of `bytes`, whose CRC-32 is `crc32`.
+std::uint32_t compute_dual_crc(Bytes bytes, std::uint32_t crc32);
+
 }  // namespace pipesort

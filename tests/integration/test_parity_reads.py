@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy
 import pytest
 from harness.api import Api
+from harness.checksums import compute_block_checksum
 from harness.corruption import corrupt_file
 from harness.program import EXIT_FAILED, EXIT_UNAVAILABLE
 from harness.records import assert_same_records, make_records, sort_records, split_records
@@ -200,7 +201,7 @@ def falsify_byte(path, offset):
     new_block = old_block[:offset] + bytes([old_block[offset] ^ 1]) + old_block[offset + 1:]
     with open(path, "r+b") as file:
         file.write(new_block)
-    old_crc, new_crc = (struct.pack("<I", zlib.crc32(block)) for block in (old_block, new_block))
+    old_crc, new_crc = (struct.pack("<I", compute_block_checksum(block)) for block in (old_block, new_block))
     checksum_path = path.with_suffix(".crc")
     checksum_path.write_bytes(checksum_path.read_bytes().replace(old_crc, new_crc, 1))
 

@@ -1,10 +1,10 @@
 """`verify` fails on a dropped, duplicated, altered or misordered record."""
 
 import struct
-import zlib
 
 import pytest
 
+from harness.checksums import compute_block_checksum
 from harness.program import EXIT_FAILED, EXIT_NOT_FOUND
 from harness.records import compute_checksum, make_records, sort_records
 
@@ -36,7 +36,8 @@ def replace_with_valid_block_checksums(path, new_data):
     old_data = path.read_bytes()
     checksums = path.with_suffix(".crc").read_bytes()
     for offset in range(0, len(old_data), CHECKSUM_BLOCK_SIZE):
-        old_crc, new_crc = (zlib.crc32(data[offset:offset + CHECKSUM_BLOCK_SIZE]) for data in (old_data, new_data))
+        old_crc, new_crc = (compute_block_checksum(data[offset:offset + CHECKSUM_BLOCK_SIZE])
+                            for data in (old_data, new_data))
         assert checksums.count(struct.pack("<I", old_crc)) == 1
         checksums = checksums.replace(struct.pack("<I", old_crc), struct.pack("<I", new_crc))
     path.write_bytes(new_data)

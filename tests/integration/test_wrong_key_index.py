@@ -1,9 +1,9 @@
 """An index with valid checksums and wrong keys, as a defective writer would leave it."""
 
 import struct
-import zlib
 
 import pytest
+from harness.checksums import compute_block_checksum
 from harness.program import EXIT_FAILED
 
 KEY_SIZE = 10
@@ -20,7 +20,8 @@ def shift_index_keys(path):
     shifted = b"".join(b"%010d" % (number + 3) for number in numbers).ljust(len(content), b"\0")
     checksums = path.with_suffix(".crc").read_bytes()
     for offset in range(0, len(content), BLOCK_BYTES):
-        old, new = (struct.pack("<I", zlib.crc32(data[offset:offset + BLOCK_BYTES])) for data in (content, shifted))
+        old, new = (struct.pack("<I", compute_block_checksum(data[offset:offset + BLOCK_BYTES]))
+                    for data in (content, shifted))
         checksums = checksums.replace(old, new)
     path.write_bytes(shifted)
     path.with_suffix(".crc").write_bytes(checksums)

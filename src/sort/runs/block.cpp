@@ -72,7 +72,8 @@ void seal_block(const Block& block) {
   const BlockTrailer trailer{block.first_prefix, block.min_ordinal,   block.record_count,     block.compressed_size,
                              block.encoding,     block.gap_bit_count, block.ordinal_bit_count};
   std::memcpy(get_trailer(block.page), &trailer, sizeof trailer);
-  const std::uint32_t crc = compute_crc32(get_checksummed_bytes(block.page));
+  const Bytes bytes = get_checksummed_bytes(block.page);
+  const std::uint32_t crc = compute_dual_crc(bytes, compute_crc32(bytes));
   std::memcpy(get_checksum(block.page), &crc, sizeof crc);
 }
 
@@ -84,7 +85,8 @@ void bind_block_id(const Block& block, std::uint64_t block_id) {
 }
 
 Block parse_block(Buffer page, std::uint64_t block_id) {
-  const std::uint32_t checksum = compute_uncached_crc32(get_checksummed_bytes(page)) ^ hash_block_id(block_id);
+  const Bytes bytes = get_checksummed_bytes(page);
+  const std::uint32_t checksum = compute_dual_crc(bytes, compute_uncached_crc32(bytes)) ^ hash_block_id(block_id);
   BlockTrailer trailer;
   std::memcpy(&trailer, get_trailer(page), sizeof trailer);
   if (trailer.checksum != checksum || trailer.version != kRunFormatVersion) {

@@ -10,7 +10,8 @@
 namespace pipesort::storage {
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
+constexpr std::uint32_t kPlainCrcFormatVersion = 1;
 
 }  // namespace
 
@@ -29,14 +30,18 @@ void extend_checksums(pb::ChecksumFile& checksums, Bytes bytes, KnownCrcs block_
     const std::size_t size = std::min(bytes.size(), kChecksumBlockSize - block_offset);
     const int last_index = checksums.block_crcs_size() - 1;
     const std::optional<std::uint32_t> known_crc = index < block_crcs.size() ? block_crcs[index] : std::nullopt;
-    checksums.set_block_crcs(
-        last_index, known_crc ? *known_crc : compute_crc32(bytes.first(size), checksums.block_crcs(last_index)));
+    const std::uint32_t crc32c = block_offset == 0 ? 0 : checksums.last_block_crc32c();
+    DualCrc crc{checksums.block_crcs(last_index) ^ crc32c, crc32c};
+    crc.add_bytes(bytes.first(size), known_crc);
+    checksums.set_block_crcs(last_index, crc.get_value());
+    checksums.set_last_block_crc32c(crc.crc32c);
     checksums.set_size(checksums.size() + size);
     bytes = bytes.subspan(size);
   }
 }
 
-Buffer serialize_checksums(const pb::ChecksumFile& checksums) {
+Buffer serialize_checksums(pb::ChecksumFile& checksums) {
+  checksums.clear_last_block_crc32c();
   Buffer serialized = allocate_heap_buffer(checksums.ByteSizeLong());
   checksums.SerializeToArray(serialized.data(), static_cast<int>(serialized.size()));
   return serialized;
@@ -47,8 +52,8 @@ pb::ChecksumFile parse_checksums(Bytes serialized, std::uint64_t file_id) {
   if (!checksums.ParseFromArray(serialized.data(), static_cast<int>(serialized.size()))) {
     throw CorruptionError("checksum file of size={} is malformed", serialized.size());
   }
-  if (checksums.format_version() != kFormatVersion) {
-    throw CorruptionError("checksum file has format_version={}, expected {}", checksums.format_version(),
+  if (checksums.format_version() < kPlainCrcFormatVersion || checksums.format_version() > kFormatVersion) {
+    throw CorruptionError("checksum file has format_version={}, expected 1 to {}", checksums.format_version(),
                           kFormatVersion);
   }
   const std::uint64_t block_count = checksums.block_crcs_size();
@@ -62,8 +67,9 @@ pb::ChecksumFile parse_checksums(Bytes serialized, std::uint64_t file_id) {
 void verify_blocks(const pb::ChecksumFile& checksums, std::uint64_t offset, Bytes bytes) {
   for (std::size_t start = 0; start < bytes.size(); start += kChecksumBlockSize) {
     const Bytes block = bytes.subspan(start, std::min(kChecksumBlockSize, bytes.size() - start));
-    if (compute_uncached_crc32(block) !=
-        checksums.block_crcs(static_cast<int>((offset + start) / kChecksumBlockSize))) {
+    std::uint32_t crc = compute_uncached_crc32(block);
+    if (checksums.format_version() != kPlainCrcFormatVersion) crc = compute_dual_crc(block, crc);
+    if (crc != checksums.block_crcs(static_cast<int>((offset + start) / kChecksumBlockSize))) {
       throw CorruptionError("checksum mismatch in the block at offset={}", offset + start);
     }
   }

@@ -14,8 +14,8 @@ pb::ChecksumFile create_checksums(std::uint64_t file_id);
 // `bytes`, which have kChecksumBlockSize, if the file has only whole blocks so far.
 void extend_checksums(pb::ChecksumFile& checksums, Bytes bytes, KnownCrcs block_crcs = {});
 
-// Returns a buffer that is padded with zeros.
-Buffer serialize_checksums(const pb::ChecksumFile& checksums);
+// Returns a buffer that is padded with zeros. `checksums` must not be extended afterwards.
+Buffer serialize_checksums(pb::ChecksumFile& checksums);
 
 // Throws CorruptionError unless `serialized` is a checksum file of a known version for this file ID.
 pb::ChecksumFile parse_checksums(Bytes serialized, std::uint64_t file_id);

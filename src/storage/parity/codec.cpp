@@ -5,7 +5,6 @@
 #include <bit>
 #include <cstring>
 
-#include "storage/files/block_checksums.h"
 #include "util/error.h"
 
 namespace pipesort::storage {
@@ -75,9 +74,15 @@ bool ParityCodec::add_unit(std::uint32_t column_index, Bytes unit, std::uint32_t
 }
 
 std::uint32_t compute_unit_checksum(Bytes unit, KnownCrcs cell_crcs) {
-  pb::ChecksumFile checksums;
-  extend_checksums(checksums, unit, cell_crcs);
-  return compute_crc32(std::as_bytes(std::span(checksums.block_crcs().data(), checksums.block_crcs_size())));
+  std::uint32_t checksum = 0;
+  for (std::size_t index = 0; !unit.empty(); ++index) {
+    const Bytes cell = unit.first(std::min<std::size_t>(kCellSize, unit.size()));
+    const std::optional<std::uint32_t> known_crc = index < cell_crcs.size() ? cell_crcs[index] : std::nullopt;
+    const std::uint32_t crc = known_crc ? *known_crc : compute_crc32(cell);
+    checksum = compute_crc32(std::as_bytes(std::span(&crc, 1)), checksum);
+    unit = unit.subspan(cell.size());
+  }
+  return checksum;
 }
 
 std::vector<std::uint8_t> ParityCodec::get_decoding_coefficients(

@@ -84,10 +84,14 @@ void Scanner::partition_chunk(const LoadedChunk& chunk, const sort::RangeTable& 
   outcome.damaged_record_count = read.chunk.record_count;
   // Both reads of a managed file are verified against its block checksums.
   if (read.crc || (read.cut_step != 0 && file.replica().has_imported())) outcome.crc = 0;
+  DualCrc crc;
   std::uint64_t ordinal = round_.input.get_first_ordinal(read.chunk);
   const MutexLock lock(lane.mutex);
   chunk.records.visit_records([&](Bytes records) REQUIRES(lane.mutex) {
-    if (outcome.crc) outcome.crc = compute_crc32(records, *outcome.crc);
+    if (outcome.crc) {
+      crc.add_bytes(records);
+      outcome.crc = crc.get_value();
+    }
     outcome.sent_record_count +=
         lane.partitioner->add_records(table, records, ordinal, read.is_first_read() ? &outcome.tally : nullptr);
     const std::size_t record_count = records.size() / round_.spec.record_size();

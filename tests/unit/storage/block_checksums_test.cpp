@@ -37,5 +37,28 @@ TEST_F(BlockChecksumsTest, IgnoresKnownCrcsAfterAPartialBlock) {
   EXPECT_NO_THROW(verify_blocks(checksums_, 0, bytes_));
 }
 
+TEST_F(BlockChecksumsTest, ReadsThePlainCrcOfVersionOne) {
+  const std::string text = "123456789";
+  extend_checksums(checksums_, std::as_bytes(std::span(text)));
+  // The published check values of CRC-32 and CRC-32C.
+  EXPECT_EQ(checksums_.block_crcs(0), 0xcbf43926 ^ 0xe3069283);
+  checksums_.set_format_version(1);
+  EXPECT_THROW(verify_blocks(checksums_, 0, std::as_bytes(std::span(text))), CorruptionError);
+  checksums_.set_block_crcs(0, 0xcbf43926);
+  const pb::ChecksumFile parsed = parse_checksums(serialize_checksums(checksums_).get_bytes(), /*file_id=*/1);
+  EXPECT_NO_THROW(verify_blocks(parsed, 0, std::as_bytes(std::span(text))));
+}
+
+// Both CRCs are linear, so the result holds for any content, and for shorter blocks.
+TEST_F(BlockChecksumsTest, NoFlippedBitChangesBothCrcsEqually) {
+  std::vector<std::byte> block(kChecksumBlockSize);
+  const std::uint32_t intact_crc = compute_dual_crc(block, compute_crc32(block));
+  for (std::size_t bit_index = 0; bit_index < 8 * block.size(); ++bit_index) {
+    block[bit_index / 8] = std::byte{1} << (bit_index % 8);
+    ASSERT_NE(compute_dual_crc(block, compute_uncached_crc32(block)), intact_crc) << bit_index;
+    block[bit_index / 8] = std::byte{0};
+  }
+}
+
 }  // namespace
 }  // namespace pipesort::storage

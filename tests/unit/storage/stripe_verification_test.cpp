@@ -1,4 +1,4 @@
-#include "storage/files/block_checksums.h"
+#include "storage/files/manifest_layout.h"
 #include "storage/partition/striped_partition_writer.h"
 #include "storage/storage_fixture.h"
 
@@ -20,10 +20,12 @@ class StripeVerificationTest : public StorageTest {
     for (std::size_t offset = 0; offset < records.size(); offset += stripe_record_count * 100) {
       Buffer stripe = writer.acquire({});
       stripe.resize(records.copy(reinterpret_cast<char*>(stripe.data()), stripe.size(), offset));
-      pb::ChecksumFile checksums;
-      extend_checksums(checksums, stripe.get_bytes());
-      const std::vector<std::optional<std::uint32_t>> crcs(checksums.block_crcs().begin(),
-                                                           checksums.block_crcs().end());
+      std::vector<std::optional<std::uint32_t>> crcs;
+      for (Bytes rest = stripe.get_bytes(); !rest.empty();) {
+        const Bytes block = rest.first(std::min(kChecksumBlockSize, rest.size()));
+        crcs.emplace_back(compute_crc32(block));
+        rest = rest.subspan(block.size());
+      }
       if (damaged_offset >= offset && damaged_offset < offset + stripe.size())
         stripe.data()[damaged_offset - offset] ^= std::byte{1};
       writer.submit(std::move(stripe), crcs);
