@@ -66,7 +66,8 @@ pb::JobList ApiClient::list_jobs(const std::stop_token& stop) {
 }
 
 pb::Prediction ApiClient::plan_job(const pb::JobRequest& request, const std::stop_token& stop) {
-  return fetch_message<pb::Prediction>(*connection_, {"POST", "/v1/plan", format_json(request)}, stop);
+  return fetch_message<pb::Prediction>(*connection_, {"POST", "/v1/plan", format_json(request), /*is_read_only=*/true},
+                                       stop);
 }
 
 pb::PutAllocation ApiClient::allocate_put_files(const std::string& job_id, const pb::PutAllocationRequest& request,
@@ -86,7 +87,8 @@ pb::DatasetList ApiClient::list_datasets(const std::stop_token& stop) {
 }
 
 pb::DatasetList ApiClient::find_importing_datasets(const pb::ImportedFile& file, const std::stop_token& stop) {
-  return fetch_message<pb::DatasetList>(*connection_, {"POST", "/v1/imported-files/lookup", format_json(file)}, stop);
+  return fetch_message<pb::DatasetList>(
+      *connection_, {"POST", "/v1/imported-files/lookup", format_json(file), /*is_read_only=*/true}, stop);
 }
 
 pb::DatasetList ApiClient::list_checked_datasets(const std::stop_token& stop) {
@@ -111,17 +113,17 @@ pb::ExpireResult ApiClient::expire_datasets(pb::ExpireRequest request, const std
 pb::ReadLease ApiClient::acquire_lease(const std::string& name, const std::stop_token& stop) {
   const std::string path =
       fmt::format("{}/leases?format_version={}", get_dataset_path(name), storage::kManifestFormatVersion);
-  return fetch_message<pb::ReadLease>(*connection_, {"POST", path}, stop);
+  return fetch_message<pb::ReadLease>(*connection_, {.method = "POST", .path = path, .is_read_only = true}, stop);
 }
 
 pb::ReadLease ApiClient::renew_lease(std::uint64_t lease_id, const pb::LeaseUpdate& update,
                                      const std::stop_token& stop) {
-  return fetch_message<pb::ReadLease>(*connection_, {"POST", get_lease_path(lease_id) + "/renew", format_json(update)},
-                                      stop);
+  return fetch_message<pb::ReadLease>(
+      *connection_, {"POST", get_lease_path(lease_id) + "/renew", format_json(update), /*is_read_only=*/true}, stop);
 }
 
 void ApiClient::release_lease(std::uint64_t lease_id, const pb::LeaseUpdate& update, const std::stop_token& stop) {
-  connection_->send({"DELETE", get_lease_path(lease_id), format_json(update)}, stop);
+  connection_->send({"DELETE", get_lease_path(lease_id), format_json(update), /*is_read_only=*/true}, stop);
 }
 
 pb::NodeList ApiClient::list_nodes(const std::stop_token& stop) {

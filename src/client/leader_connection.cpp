@@ -14,6 +14,8 @@ namespace pipesort::client {
 namespace {
 
 constexpr int kHttpOk = 200;
+constexpr int kHttpUnauthorized = 401;
+constexpr int kHttpForbidden = 403;
 constexpr int kHttpNotFound = 404;
 constexpr int kHttpUnavailable = 503;
 constexpr Seconds kProbeTimeout{1};
@@ -166,6 +168,12 @@ std::string LeaderConnection::send(const ApiRequest& request, const std::stop_to
       leader_index_ = response.failure.empty() ? index : -1;
       if (response.status == kHttpOk) return std::move(response.body);
       if (response.status == kHttpNotFound && request.method == "DELETE" && may_have_been_applied) return "{}";
+      if ((response.status == kHttpUnauthorized || response.status == kHttpForbidden) && may_have_been_applied &&
+          request.method != "GET" && !request.is_read_only) {
+        throw UnavailableError("an earlier attempt of {} {} may have taken effect, and its retry was denied: {}",
+                               request.method, request.path,
+                               parse_error_body(response.status, response.body).message());
+      }
       if (response.failure.empty()) throw_api_error(parse_error_body(response.status, response.body));
       failures.push_back(fmt::format("{}: {}", net::format_address(address), response.failure));
     }

@@ -20,6 +20,8 @@ struct ApiRequest {
   // Percent-encoded, with its query.
   std::string path;
   std::string json_body;
+  // For methods other than GET: the request changes no dataset, job, worker or token.
+  bool is_read_only = false;
 };
 
 // Delivers idempotent HTTP requests to whichever coordinator leads. Thread-safe.

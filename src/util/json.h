@@ -21,7 +21,7 @@ inline constexpr std::size_t kMaxJsonElementCount = 1'000'000;
 inline constexpr std::size_t kMaxJsonTokenSize = std::size_t{64} * 1024;
 
 enum class UnknownFields : std::uint8_t {
-  // For requests, in which a misspelled field must not be ignored. The limits above apply.
+  // For requests, in which a misspelled field or a null must not be ignored. The limits above apply.
   kRefuse,
   // For responses, to which a newer server may have added fields.
   kIgnore,

@@ -108,7 +108,7 @@ class MessageReader final : public nlohmann::json_sax<Json> {
   bool store(const Json& value) {
     if (value.is_string() || value.is_number()) token_size_ = 0;
     const Scope& scope = get_scope();
-    if (scope.field == nullptr || value.is_null()) return true;
+    if (scope.field == nullptr || (value.is_null() && unknown_fields_ == UnknownFields::kIgnore)) return true;
     add_element(true);
     const auto set = [&](auto set_singular, auto add_repeated, auto converted) {
       const Reflection* reflection = scope.message->GetReflection();

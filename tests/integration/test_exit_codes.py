@@ -244,3 +244,21 @@ def test_chunked_body_of_a_removal_is_not_ignored(cluster):
         connection.request("DELETE", "/v1/datasets/data", b"%x\r\n%s\r\n0\r\n\r\n" % (len(document), document), headers)
         assert connection.getresponse().status == 400
     assert "data" in cluster.list_datasets()
+
+
+@pytest.mark.parametrize("command", [("rm", "raw"), ("sort", "raw", "raw", "--replace")], ids=["rm", "sort"])
+def test_denied_retry_after_a_lost_response_has_an_unknown_outcome(start_cluster, command):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.put_bytes("raw", RECORDS)
+    client = NamedClient(cluster, "writer", "nightly")
+
+    def handle_request(method, path, forward_request):
+        response = forward_request()
+        if method == "GET" or response[0] != 200:
+            return response
+        cluster.run("credentials", "token", "revoke", "--name", "nightly")
+        return None
+
+    with run_api_proxy(cluster, handle_request) as config_path, open(config_path) as config:
+        client.client_config.write_text(config.read())
+        assert "may have taken effect" in client.run(*command, expected_exit_code=EXIT_UNAVAILABLE).stderr

@@ -19,7 +19,8 @@ def test_misdirected_sector_reaches_no_reader_and_is_repaired(cluster, compute_c
     cluster.put_bytes("raw", records, "--record-size", RECORD_SIZE)
 
     def list_replica_paths():
-        return [entry["path"] for entry in cluster.run_json("manifest", "raw")["partitions"][0]["files"][0]["locations"]]
+        first_file = cluster.run_json("manifest", "raw")["partitions"][0]["files"][0]
+        return [location["path"] for location in first_file["locations"]]
 
     with open(list_replica_paths()[0], "r+b") as file:
         os.pwrite(file.fileno(), records[:SECTOR_SIZE], SECTOR_SIZE)
