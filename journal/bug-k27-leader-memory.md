@@ -11,9 +11,11 @@ MB for each stored night.
 request waits for 5 s, and then gets 503, which clients retry. Renewals do not wait, since their lease could expire.
 
 **Still open.** Health, repair and the deletion of surplus files compare each worker's inventory with all manifests, so
-these stay in memory, and a new leader loads them all. Changing that means a new index and stored format, and was not
-tried. `bench/catalog_year_benchmark.py` shows it, but needs 22 GB.
+these stay in memory, and a new leader loads them all. No contained change ends that, and none was tried. Keeping old
+manifests packed would make each lost or returning worker unpack all of them, which is the minute that a failover takes
+now. Avoiding that needs a stored index by worker, and a health that is computed without the parity groups. A fast
+failover needs standbys that follow the catalog. `bench/catalog_year_benchmark.py` measures a whole year.
 
 **Cost.** Many readers of a large dataset start in turn.
 
-**Test.** `ResponseBudgetTest` in `response_budget_test.cpp`.
+**Test.** `ResponseBudgetTest` in `response_budget_test.cpp`, and the expected failure in `test_catalog_size.py`.

@@ -17,6 +17,11 @@ with the same ID and another spelling of the directory counted as unrelated, but
 replace an export without `--replace` only if the coordinator names its job, or if the ID and the dataset are both the
 same.
 
+**Open.** Without `--retry-failed`, the refusal stays. Letting `wait ID` and `cancel ID` prefer the caller's own job was
+considered, and not built. One ID would then name two jobs: a monitor with a third token would report the other client's
+success for a job that has failed, and an administrator could not cancel the other job. That trades a refusal for a
+wrong answer. `test_job_id_of_another_client_does_not_refuse_a_job_without_retries` is an expected failure.
+
 **Cost.** None.
 
 **Tests.** `test_job_identity.py`: `test_job_id_of_another_client_does_not_refuse_the_nightly_job`,
