@@ -9,7 +9,7 @@ from harness.records import make_records
 @pytest.mark.parametrize("path, request_body, field", [
     ("/v1/jobs", {"sort": {"inputs": [None, "feed"], "output": "history", "replace": True}}, "inputs"),
     ("/v1/jobs", {"sort": {"inputs": ["feed"], "output": "history", "replace": True, "key": None}}, "key"),
-    ("/v1/expire", {"prefix": "history", "older_than_seconds": 0, "keep_count": None}, "keep_count"),
+    ("/v1/expire", {"prefix": "history", "older_than_seconds": 1, "keep_count": None}, "keep_count"),
 ])
 def test_null_is_refused(cluster, path, request_body, field):
     cluster.put_bytes("history", make_records(1000))
