@@ -158,7 +158,6 @@ def test_rebuild_avoids_a_disk_that_refuses_files_in_spite_of_free_bytes(start_c
         assert get_condition(cluster) == ("healthy", 2)
 
 
-@pytest.mark.xfail(strict=True, reason="a scrub stores its progress only after each dataset")
 def test_new_leader_continues_a_scrub_inside_a_dataset(cluster):
     cluster.put_bytes("data", RECORDS)
     start_blocked_scrub(cluster, 3)
@@ -171,3 +170,53 @@ def test_new_leader_continues_a_scrub_inside_a_dataset(cluster):
     cluster.restart("coordinator", 0)
     cluster.throttle(3, 0, "1GB/s")
     assert not has_read_its_files(cluster.run_json("wait", "scrub"))
+
+
+def count_read_bytes(status):
+    return sum(int(disk["bytes_read"]) for node in status["nodes"] for disk in node["disks"])
+
+
+def test_new_leader_continues_the_record_check_of_a_scrub(cluster):
+    cluster.put_bytes("input", RECORDS)
+    cluster.run("sort", "input", "data", "--parity")
+    cluster.run("rm", "input")
+    scrub_bytes = count_read_bytes(cluster.run_json("repair", "--scrub"))
+    cluster.throttle(3, 0, "400kB/s")
+    cluster.run("repair", "--scrub", "--job-id", "scrub", "--detach")
+
+    def has_checked_records(status):
+        return status["state"] == "succeeded" or count_read_bytes(status) > scrub_bytes - 0.75 * len(RECORDS)
+
+    cluster.wait_for_status("scrub", has_checked_records, "the fast workers have checked their records")
+    cluster.throttle(3, 0, BLOCKING_BANDWIDTH)
+    cluster.restart("coordinator", 0)
+    if cluster.run_json("status", "scrub")["state"] == "succeeded":
+        pytest.skip("the scrub has ended before the failover")
+    cluster.throttle(3, 0, "1GB/s")
+    assert count_read_bytes(cluster.run_json("wait", "scrub")) < len(RECORDS)
+
+
+def test_next_scrub_reads_all_files_again(cluster):
+    cluster.put_bytes("data", RECORDS)
+    cluster.run("repair", "--scrub")
+    flip_byte(list_data_files(cluster, 0)[0], 7)
+    assert "replicas_restored" in cluster.run_json("repair", "--scrub")["counters"]
+
+
+QUEUES_BEHIND_SCRUB = pytest.mark.xfail(strict=True, reason="without a reserve, only a deadline preempts a scrub")
+
+
+@pytest.mark.parametrize(
+    "options", [["--priority", 1, "--deadline", "1ms"], pytest.param([], marks=QUEUES_BEHIND_SCRUB)]
+)
+def test_job_overtakes_a_scrub_without_a_memory_reserve(start_cluster, options):
+    cluster = start_cluster(nodes=4, disks=1, memory="64MiB")
+    put_on_workers(cluster, "older", [3], "--replicas", 1)
+    put_on_workers(cluster, "data", [0, 1, 2])
+    start_blocked_scrub(cluster, 3)
+    cluster.run("verify", "data", "--job-id", "verify", "--detach", *options)
+
+    def has_succeeded():
+        return cluster.run_json("status", "verify")["state"] == "succeeded"
+
+    wait_until(has_succeeded, "the job has succeeded", 60 if options else 5)

@@ -70,6 +70,8 @@ class JobContext {
   // preemption.
   virtual void commit_scrubbed_dataset(std::uint64_t dataset_id) = 0;
   virtual bool is_dataset_scrubbed(std::uint64_t dataset_id) const = 0;
+  // See DatasetTaskSpec.scrub_id. It outlasts a failover, and differs from that of an earlier job with the same ID.
+  virtual std::uint64_t get_scrub_id() const { return 0; }
 
   // The ID under which the job writes its output. Committed before start(); its files are deleted unless it is
   // published.

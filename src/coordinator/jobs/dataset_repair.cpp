@@ -63,6 +63,10 @@ void DatasetRepair::run_step(const std::string& phase, TaskSpecs specs, std::uin
   });
 }
 
+void DatasetRepair::set_scrub_id(TaskSpecs& specs) const {
+  for (auto& [worker, spec] : specs) spec.set_scrub_id(should_scrub_ ? context_.get_scrub_id() : 0);
+}
+
 void DatasetRepair::finish_step(const std::function<void()>& apply_result) {
   step_byte_count_ = 0;
   ManifestPointer current = context_.pin_only_dataset(manifest_->header());
@@ -122,6 +126,7 @@ bool DatasetRepair::start_scrub() {
     return false;
   }
   ++scrub_count_;
+  set_scrub_id(specs);
   run_step("check", std::move(specs), /*byte_count=*/0, std::bind_front(&DatasetRepair::apply_scrub, this));
   return true;
 }
@@ -272,6 +277,7 @@ bool DatasetRepair::start_encoding() {
 bool DatasetRepair::start_parity_scrub() {
   if (!std::exchange(is_parity_scrub_due_, false) || !has_parity()) return false;
   ScrubPlan plan = plan_parity_scrubs(storage::ParityIndex(manifest_), context_.get_workers());
+  set_scrub_id(plan.specs);
   run_step("check", std::move(plan.specs), plan.byte_count, std::bind_front(&DatasetRepair::apply_parity_scrub, this));
   return true;
 }
@@ -309,6 +315,8 @@ bool DatasetRepair::start_record_scrub(bool includes_unmarked) {
     return false;
   }
   ++record_scrub_count_;
+  // A marked partition may have been rebuilt since its earlier scan.
+  if (includes_unmarked) set_scrub_id(specs);
   const pb::DatasetHeader& header = manifest_->header();
   run_step("check", std::move(specs), header.tally().record_count() * header.record_size(),
            [this](const TaskOutcomes& outcomes) {

@@ -51,6 +51,8 @@ class DatasetRepair {
   // Runs `specs`, and continues with finish_step().
   void run_step(const std::string& phase, TaskSpecs specs, std::uint64_t byte_count,
                 TaskGroup::Callback apply_outcomes);
+  // Lets the tasks of a scrub skip what they have checked before a failover or a preemption.
+  void set_scrub_id(TaskSpecs& specs) const;
   // Reloads the manifest, calls `apply_result` unless the dataset has been removed, and starts the next step.
   void finish_step(const std::function<void()>& apply_result);
   void commit_manifest(pb::Manifest manifest, const std::vector<ReplicaId>& intact_replicas = {});

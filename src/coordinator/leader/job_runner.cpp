@@ -13,6 +13,7 @@
 #include "coordinator/leader/pending_validation.h"
 #include "coordinator/sort/control/sort_job.h"
 #include "storage/files/manifest_layout.h"
+#include "util/fingerprint.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -431,6 +432,10 @@ void JobRunner::commit_scrubbed_dataset(std::uint64_t dataset_id) {
   record_.add_scrubbed_dataset_ids(dataset_id);
   stage_record();
   term_.catalog.commit();
+}
+
+std::uint64_t JobRunner::get_scrub_id() const {
+  return compute_fingerprint(fmt::format("{} {}", get_job_id(), record_.status().submitted_unix_ms()));
 }
 
 bool JobRunner::is_dataset_scrubbed(std::uint64_t dataset_id) const {

@@ -127,6 +127,7 @@ class JobRunner final : public ResumableJobContext {
   ManifestPointer pin_only_dataset(const pb::DatasetHeader& header) override;
   void commit_scrubbed_dataset(std::uint64_t dataset_id) override;
   bool is_dataset_scrubbed(std::uint64_t dataset_id) const override;
+  std::uint64_t get_scrub_id() const override;
   void reserve_space(const SpaceRequirement& requirement) override;
   bool try_acquire_budget() override;
   void release_budget() override;
