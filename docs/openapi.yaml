@@ -856,6 +856,7 @@ components:
         source_fingerprints: {type: object, additionalProperties: {$ref: "#/components/schemas/Id"}}
         parity_count: {type: integer, minimum: 0}
         parity_unit_record_count: {type: integer, format: int64, minimum: 0}
+        keeps_rack_protection: {type: boolean, description: "It has replaced a dataset that survived the loss of a rack, so it crosses racks even if that takes more space."}
     KeyIndex:
       description: "Every stride_record_count-th key of consecutive records of a sorted partition."
       type: object

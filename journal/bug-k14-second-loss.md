@@ -7,9 +7,10 @@
 **Cause.** The reservation covered one loss, and was released during a preemption.
 
 **Fix.** It covers as many losses as the input survives, including a rack, and is [kept during a
-preemption](bug-a-4-space-after-loss.md). After the first round has ended, the margin for further losses is not
-reserved, so a repair or a small job can still use it.
+preemption](bug-a-4-space-after-loss.md). Later rounds and the commit at first replaced it by the space for their own work, so
+an upload could take the rest. A sort's reservation now never shrinks.
 
 **Cost.** See A-4.
 
-**Tests.** `test_parity_is_encoded_again_after_losses[2]` in test_sort_reservations.py, which fails on 0.4.1.
+**Tests.** `test_parity_is_encoded_again_after_losses[2]` and `test_upload_cannot_take_the_space_for_a_second_loss` in
+test_sort_reservations.py.

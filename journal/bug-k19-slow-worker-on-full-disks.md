@@ -6,10 +6,13 @@
 
 **Cause.** Leaving the worker out required room for yet another loss, which the admission had not reserved.
 
-**Fix.** An admitted sort needs room only for the round without that worker. Late in a round the worker can still have
-to stay, because the round's unfinished files count as used space.
+**Fix.** An admitted sort needs room only for the round without that worker. The runs and the output of the running round count
+toward that room. A first version counted them only when it ended the round, and the next round took the worker back.
+The planning of that round therefore counts the discarded runs too.
 
 **Cost.** The slow worker takes the place of one of the losses for which the sort has room.
 
-**Tests.** `SlowMemberTest.ReservationSufficesToLeaveAWorkerOut`, in the simulation, whose scenario asserted the
-opposite before.
+**Tests.** `test_slow_worker_is_left_out_although_the_runs_fill_the_disks`, and in the simulation
+`SlowMemberTest.ReservationSufficesToLeaveAWorkerOut`, whose scenario asserted the opposite before.
+`WorkerStaysIfTheOthersLackSpace` and `WorkerLeavesIfTheOthersHaveJustEnoughSpace` differ by one byte on each disk. The
+chaos combination `full_disks` has its slow link of 300 kB/s again.

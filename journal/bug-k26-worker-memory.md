@@ -8,11 +8,17 @@ disks reached 64.1 MiB.
 **Cause.** Each disk has threads and a reserve for lookups, which the allowance for the process did not count. That
 allowance also had no margin left.
 
-**Fix.** A worker plans with 1 MiB less for each disk beyond the fourth, and the allowance is 3 MiB larger. Still open:
-the arena has a minimum size, so a worker with less than about 56 MiB to plan with exceeds its limit. A huge group and
-very many managed files were not tried.
+**Fix.** A worker plans with 1 MiB less for each disk beyond the fourth, and the allowance is 3 MiB larger. A huge group
+and very many managed files were not tried.
 
-**Cost.** That much less memory for records.
+An independent tester of the core, which is a model, then saw workers of 64 MiB grow to 69 MiB over 960 sorts. The heap
+in use stayed near 2 MiB, but a worker had over 60 malloc arenas instead of two. Loading the configuration had begun to
+start threads before `M_ARENA_MAX` was set, and glibc fixes its limit once it has more than eight arenas. The setting now
+comes first. The peak of a worker of 48 MiB fell from 50.1 to 46.6 MiB with four disks, and from 53.7 to 49.9 MiB with 16.
+A sort's buffers cannot shrink further, so a worker refuses a `memory` below 48 MiB plus 0.5 MiB for each disk beyond the
+fourth.
 
-**Tests.** `test_peak_rss_allows_for_the_number_of_disks` in test_resource_limits.py. Its case with 48 MiB is an expected
-failure.
+**Cost.** Less memory for records. The smallest workers with many disks need a larger setting.
+
+**Tests.** `test_peak_rss_allows_for_the_number_of_disks`, `test_threads_of_a_worker_share_two_malloc_arenas` and
+`test_memory_that_is_too_little_for_the_disks_is_refused` in test_resource_limits.py.

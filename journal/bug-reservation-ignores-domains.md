@@ -7,6 +7,9 @@ domain was lost.
 
 **Cause.** `count_survivable_losses` counts workers and racks only.
 
-**State.** Open. No fix was tried.
+**Fix.** Each worker reserves what it needs after the largest domains other than its own are lost, as many as the input
+survives, up to two. That includes the parity and the replicas that the remaining domains give it.
 
-**Tests.** The expected failure `test_admitted_sort_has_room_after_the_loss_of_a_failure_domain`.
+**Cost.** A cluster of few domains needs as much free space in relation to its data as one of that many workers.
+
+**Tests.** `test_admitted_sort_has_room_after_the_loss_of_a_failure_domain`.

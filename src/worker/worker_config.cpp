@@ -15,6 +15,10 @@
 namespace pipesort::worker {
 namespace {
 
+// The planner's allowance for the process covers this many disks.
+constexpr std::size_t kCoveredDiskCount = 4;
+// Each further disk was measured to take 0.45 MiB.
+constexpr std::size_t kDisksPerMiB = 2;
 constexpr std::int64_t kMaxThreadCount = 4096;
 
 std::string get_worker_name(const ConfigTable& table, const std::string& host_name) {
@@ -102,7 +106,6 @@ std::vector<io::DiskOptions> load_disks(const ConfigTable& table, const ConfigTa
 }  // namespace
 
 std::uint64_t get_plannable_memory_bytes(const WorkerConfig& config) {
-  constexpr std::size_t kCoveredDiskCount = 4;
   constexpr std::uint64_t kDiskOverheadBytes = kMiB;
   const std::uint64_t overhead_bytes = subtract_saturating(config.disks.size(), kCoveredDiskCount) * kDiskOverheadBytes;
   return config.memory_bytes - std::min(overhead_bytes, config.memory_bytes - plan::kMinWorkerMemoryBytes);
@@ -123,8 +126,12 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
   config.import_roots = get_resolved_paths(table, "import_roots");
   config.export_roots = get_resolved_paths(table, "export_roots");
   config.memory_bytes = table.get_size("memory");
-  if (config.memory_bytes < plan::kMinWorkerMemoryBytes) {
-    table.reject_value("memory", fmt::format("must be at least {}MiB", plan::kMinWorkerMemoryBytes / kMiB));
+  const std::uint64_t min_memory_bytes =
+      plan::kMinWorkerMemoryBytes +
+      divide_rounding_up(subtract_saturating(config.disks.size(), kCoveredDiskCount), kDisksPerMiB) * kMiB;
+  if (config.memory_bytes < min_memory_bytes) {
+    table.reject_value("memory", fmt::format("must be at least {}MiB for disk_count={}", min_memory_bytes / kMiB,
+                                             config.disks.size()));
   }
   config.thread_count = table.get_integer("threads", 1, kMaxThreadCount, get_cpu_count());
   config.link_bytes_per_second = emulation.get_rate("link_bandwidth", 0);

@@ -2,9 +2,10 @@
 
 import re
 import resource
+from pathlib import Path
 
 import pytest
-from harness.program import EXIT_REFUSED
+from harness.program import EXIT_REFUSED, run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
 
 
@@ -38,14 +39,25 @@ def test_peak_rss_of_a_spilling_sort_stays_within_the_memory_setting(start_clust
     assert max(node["peak_rss_bytes"] for node in status["nodes"]) <= 64 << 20
 
 
-@pytest.mark.parametrize(
-    "memory_mib, disk_count",
-    [
-        (64, 4),
-        (96, 32),
-        pytest.param(48, 16, marks=pytest.mark.xfail(strict=True, reason="the smallest arena leaves too little")),
-    ],
-)
+def test_memory_that_is_too_little_for_the_disks_is_refused(start_cluster):
+    cluster = start_cluster(nodes=1, disks=16, memory="54MiB")
+    cluster.kill("worker", 0)
+    cluster.configure("worker", 0, memory="53MiB")
+    result = run_pipesort("worker", "--config", cluster.get_process("worker", 0)["config"], expected_exit_code=2)
+    assert "must be at least 54MiB for disk_count=16" in result.stderr
+
+
+def test_threads_of_a_worker_share_two_malloc_arenas(start_cluster):
+    cluster = start_cluster(nodes=1, disks=4, memory="64MiB")
+    cluster.run("generate", "input", "--records", 10_000)
+    cluster.run("sort", "input", "output")
+    maps = Path(f"/proc/{cluster.get_process('worker', 0)['pid']}/maps").read_text()
+    # Each arena but the main one is an aligned range of 64 MiB, whose unused end is inaccessible.
+    ranges = re.findall(r"(?m)^(\w+)-\w+ rw-p .*\n\w+-(\w+) ---p", maps)
+    assert sum(int(start, 16) % 2**26 == 0 and int(end, 16) - int(start, 16) == 2**26 for start, end in ranges) <= 1
+
+
+@pytest.mark.parametrize("memory_mib, disk_count", [(48, 4), (54, 16), (64, 4), (96, 32)])
 def test_peak_rss_allows_for_the_number_of_disks(start_cluster, memory_mib, disk_count):
     cluster = start_cluster(nodes=5, disks=disk_count, memory=f"{memory_mib}MiB", tls=True)
     cluster.run("generate", "input", "--records", 62_500 * memory_mib)

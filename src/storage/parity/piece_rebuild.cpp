@@ -51,7 +51,8 @@ PieceRebuild::Source PieceRebuild::make_source(const UnitPosition& position, int
     source.cost = sources_.is_skipped(piece_.file->id(), unit_index, column_index) ? kSkippedCost : 0;
     if (const int rank = sources_.get_slowness_rank(*replica); rank > 0) source.cost = kSkippedCost + rank;
     if (sources_.is_suspect(*replica) || late_replicas_.contains(replica)) source.cost += kSuspectCost;
-    if (disconnected_replicas_.contains(replica)) source.cost = kDisconnectedCost;
+    if (disconnected_replicas_.contains(replica) || stalled_replicas_.contains(replica))
+      source.cost = kDisconnectedCost;
     break;
   }
   return source;
@@ -111,7 +112,8 @@ void PieceRebuild::choose_own_replica() {
 
 void PieceRebuild::start_next_read(Buffer buffer) {
   const Source& source = plan_->sources[added_count_ + reads_.size()];
-  reads_.push_back(sources_.start_read(source.range, *source.replica, std::move(buffer)));
+  reads_.push_back(sources_.start_read(source.range, *source.replica, std::move(buffer),
+                                       stalled_replicas_.contains(source.replica)));
 }
 
 bool PieceRebuild::start_reads(BufferPool& pool) {
@@ -153,8 +155,11 @@ Buffer PieceRebuild::advance(BufferPool& pool, const std::stop_token& stop) {
     throw;
   } catch (const Error& error) {
     if (plan_->parity_mask != 0) last_failure_ = error.what();
-    if (!sources_.is_unreachable(*source.replica) || !disconnected_replicas_.insert(source.replica).second)
-      failed_replicas_.insert(source.replica);
+    const bool may_retry = sources_.is_unreachable(*source.replica)
+                               ? disconnected_replicas_.insert(source.replica).second
+                               : sources_.is_urgent() && sources_.list_replicas(piece_.file).empty() &&
+                                     stalled_replicas_.insert(source.replica).second;
+    if (!may_retry) failed_replicas_.insert(source.replica);
     sources_.set_suspect(*source.replica, true);
     choose_plan();
     return {};

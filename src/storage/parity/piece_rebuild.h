@@ -49,9 +49,10 @@ class PieceRebuild {
   bool wait_or_replace_column(Seconds timeout, const std::stop_token& stop);
 
   // Waits for one read. Returns an empty buffer until the piece is complete, and then `output` with the piece at its
-  // start. A column whose connection fails is read once more if no other can replace it. A column that fails, or parity
-  // that does not give the cells' checksums, is replaced by another. The last resort is the piece's own replica, which
-  // may be damaged elsewhere. Throws UnavailableError if none is left, and CancelledError.
+  // start. A column whose connection fails, or whose disk is stalled, is read once more if no other can replace it. A
+  // column that fails, or parity that does not give the cells' checksums, is replaced by another. The last resort is
+  // the piece's own replica, which may be damaged elsewhere. Throws UnavailableError if none is left, and
+  // CancelledError.
   Buffer advance(BufferPool& pool, const std::stop_token& stop);
 
  private:
@@ -96,6 +97,8 @@ class PieceRebuild {
   std::set<const pb::Replica*> late_replicas_;
   // Those whose connection has failed once.
   std::set<const pb::Replica*> disconnected_replicas_;
+  // Those whose urgent read has failed, while the piece's own file has no replica to fall back on.
+  std::set<const pb::Replica*> stalled_replicas_;
   std::set<std::pair<const pb::ParityGroup*, unsigned>> failed_parity_masks_;
   std::string last_failure_ = "too many of its columns have no replica on a live worker";
 

@@ -84,20 +84,21 @@ int ParitySources::get_slowness_rank(const pb::Replica& replica) const {
 }
 
 // Cells are not whole records, so each file is read as one of single bytes.
-std::unique_ptr<PieceRead> ParitySources::start_read(const FileRange& range, const pb::Replica& replica,
-                                                     Buffer buffer) {
+std::unique_ptr<PieceRead> ParitySources::start_read(const FileRange& range, const pb::Replica& replica, Buffer buffer,
+                                                     bool is_retry) {
+  const ReadMode mode = is_retry ? ReadMode::kVerified : read_mode_.load();
   const pb::DatasetHeader& header = index_.get_manifest().header();
   const DataFileInfo file{header.dataset_id(), range.file->id(), 1, range.file->record_count() * header.record_size()};
   if (!context_.is_local(replica.worker())) {
     pb::ReadFileRequest request = make_read_request(file, replica, range.offset, range.size);
-    request.set_is_urgent(read_mode_ == ReadMode::kSubstitute);
+    request.set_is_urgent(mode == ReadMode::kSubstitute);
     return std::make_unique<PieceRead>(context_, addresses_.at(replica.worker()), request, std::move(buffer));
   }
   const ReplicaReader reader = [&] {
     const MutexLock lock(mutex_);
     return local_readers_.try_emplace(&replica, *context_.store, file, replica).first->second;
   }();
-  return std::make_unique<PieceRead>(reader.read(range.offset, range.size, std::move(buffer), read_mode_));
+  return std::make_unique<PieceRead>(reader.read(range.offset, range.size, std::move(buffer), mode));
 }
 
 void ParitySources::share_read(const FileRange& range, const pb::Replica& replica, Buffer bytes) const {

@@ -58,9 +58,12 @@ class ParitySources {
 
   // Applies to the reads that start from now on. Urgent ones have ReadMode::kSubstitute.
   void set_urgent(bool is_urgent) { read_mode_ = is_urgent ? ReadMode::kSubstitute : ReadMode::kVerified; }
+  bool is_urgent() const { return read_mode_ == ReadMode::kSubstitute; }
 
-  // `replica` is from list_replicas(), and `buffer` needs get_read_capacity(range.size).
-  std::unique_ptr<PieceRead> start_read(const FileRange& range, const pb::Replica& replica, Buffer buffer);
+  // `replica` is from list_replicas(), and `buffer` needs get_read_capacity(range.size). A retry is never urgent, so it
+  // waits for a stalled disk.
+  std::unique_ptr<PieceRead> start_read(const FileRange& range, const pb::Replica& replica, Buffer buffer,
+                                        bool is_retry = false);
   // Passes the result of such a read to the observers of this worker's files, if the replica is one of them.
   void share_read(const FileRange& range, const pb::Replica& replica, Buffer bytes) const;
 

@@ -57,12 +57,13 @@ void release_code_pages() {
 }  // namespace
 
 void run_worker(const std::filesystem::path& config_path, const std::stop_token& stop) {
+  // Each further malloc arena keeps freed memory of its own, outside the budget. glibc ignores this setting once it has
+  // more than eight, and load_worker_config() starts threads.
+  mallopt(M_ARENA_MAX, 2);
   const WorkerConfig config = load_worker_config(config_path);
   configure_logging(config.name, config.log_level);
   raise_descriptor_limit(kBaseDescriptorCount + kDescriptorsPerMember * kMinMemberCount);
   check_memory_limit(config);
-  // Each further malloc arena keeps freed memory of its own, outside the budget.
-  mallopt(M_ARENA_MAX, 2);
   // Otherwise one large control message raises these limits to its size, and that much freed memory stays resident.
   mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
   mallopt(M_TRIM_THRESHOLD, 2 * kMiB);

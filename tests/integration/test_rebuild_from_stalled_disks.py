@@ -1,0 +1,25 @@
+"""A sort waits for stalled disks if it cannot rebuild a lost worker's input without them."""
+
+from harness.waiting import wait_until
+
+
+def test_sort_outlasts_two_stalled_disks_beside_a_lost_worker(start_cluster):
+    cluster = start_cluster(nodes=6, disks=2, memory="64MiB", failure_timeout="3s", disk_bandwidth="20MB/s")
+    cluster.run("generate", "input", "--records", 600_000, "--parity")
+    cluster.kill_workers_and_wait(1)
+    for index in (2, 3):
+        cluster.throttle(index, 0, "10kB/s")
+    cluster.run("sort", "input", "output", "--job-id", "sort", "--detach")
+
+    def are_disks_stalled():
+        nodes = cluster.list_nodes()
+        return all(nodes[f"worker-{index}"]["disks"][0]["is_stalled"] for index in (2, 3))
+
+    wait_until(are_disks_stalled, "both disks are stalled")
+    end_seconds = cluster.run_json("status", "sort")["elapsed_seconds"] + 10
+    cluster.wait_for_status(
+        "sort", lambda status: status["state"] != "running" or status["elapsed_seconds"] > end_seconds, "10 s pass"
+    )
+    cluster.throttle_workers("1GB/s")
+    assert "task_failed" not in cluster.run_json("wait", "sort")["counters"]
+    cluster.run("verify", "output", "--input", "input")
