@@ -17,7 +17,8 @@ adopt the names that the other workers have stored.
 ## Fix
 
 The commit of a new worker advances the version. The other workers get it with the list of names, and store both
-together.
+together. The first version sent nothing if a worker was removed and registered again within one tick, because the list
+was then unchanged. The test failed once for that reason.
 
 ## Cost
 

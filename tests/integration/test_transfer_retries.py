@@ -104,7 +104,6 @@ def test_put_with_parity_survives_the_loss_of_a_target(start_cluster, tmp_path, 
     assert_same_records(cluster.get_bytes("input"), records)
 
 
-@pytest.mark.xfail(strict=True, reason="put with parity has no second replica beyond a sixth of the free space")
 def test_put_with_parity_on_small_disks_survives_the_loss_of_a_target(start_cluster, tmp_path):
     with use_small_disks(start_cluster(nodes=5, disks=1, failure_timeout="3s")) as cluster:
         for index in range(5):

@@ -412,6 +412,8 @@ void Membership::forget_worker(const std::string& name) {
   mark_changed(name);
   sessions_.erase(name);
   workers_.erase(name);
+  // Even if it registers again at once, the others must get the version of that commit.
+  announced_names_.clear();
 }
 
 }  // namespace pipesort::coordinator
