@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from harness.archives import use_archived_cluster, write_cluster_archive
 from harness.cluster import MEMORY_DIRECTORY, Cluster
+from harness.corruption import flip_byte
 from harness.program import EXIT_FAILED
 from harness.records import assert_same_records
 from harness.sort_passes import SECOND_PASS, wait_for_passes
@@ -117,6 +118,15 @@ def test_lookups_do_not_use_wrong_parity_before_a_scrub(cluster, has_repair):
     assert counts["wrong"] == 0 and counts["right"] > 0
     dataset = cluster.list_datasets()["sorted"]
     assert dataset["health"] != "healthy" and dataset["tolerated_loss_count"] <= 0
+
+
+def test_repair_keeps_the_intact_blocks_of_a_file_with_wrong_parity(cluster):
+    # The row of this block has right parity, unlike other rows of its file.
+    (path,) = cluster.directory.glob("worker-0/disk-*/data/*/d7dd883c9b08967a.dat")
+    flip_byte(path, 84 * BLOCK_SIZE + 100)
+    cluster.start()
+    cluster.run("repair", "--scrub")
+    assert_same_records(cluster.get_bytes("sorted"), make_numbered_records(range(RECORD_COUNT)), RECORD_SIZE)
 
 
 def test_unverified_parity_is_replaced_without_a_command(cluster):

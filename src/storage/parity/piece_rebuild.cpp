@@ -91,7 +91,9 @@ void PieceRebuild::choose_plan() {
   }
   added_count_ = 0;
   std::memset(output_.data(), 0, size_);
-  if (!plan_) return choose_own_replica();
+  // The intact blocks of a damaged file are right, which unverified parity may not be.
+  if (!plan_ || plan_->position.group->is_unverified()) choose_own_replica();
+  if (!plan_ || plan_->parity_mask == 0) return;
   std::vector<std::uint32_t> column_indexes;
   for (const Source& source : plan_->sources) column_indexes.push_back(source.column_index);
   const pb::ParityGroup& group = *plan_->position.group;
