@@ -65,6 +65,10 @@ int FileSystem::lstat(const Path& path, struct stat& status) { return ::lstat(pa
 
 int FileSystem::fstat(int descriptor, struct stat& status) { return ::fstat(descriptor, &status); }
 
+int FileSystem::statx(const Path& path, unsigned mask, struct statx& status) {
+  return ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, mask, &status);
+}
+
 int FileSystem::statfs(const Path& path, struct statfs& status) {
   return TEMP_FAILURE_RETRY(::statfs(path.c_str(), &status));
 }

@@ -57,6 +57,8 @@ class FileSystem {
   virtual int stat(const Path& path, struct stat& status);
   virtual int lstat(const Path& path, struct stat& status);
   virtual int fstat(int descriptor, struct stat& status);
+  // Does not follow a symbolic link.
+  virtual int statx(const Path& path, unsigned mask, struct statx& status);
   virtual int statfs(const Path& path, struct statfs& status);
   virtual int statvfs(const Path& path, struct statvfs& status);
   virtual int access(const Path& path, int mode);

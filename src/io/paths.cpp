@@ -64,6 +64,18 @@ fs::path resolve_existing_prefix(const fs::path& path) {
   return *std::move(resolved);
 }
 
+fs::path resolve_dangling_links(const fs::path& path) {
+  fs::path resolved;
+  for (const fs::path& component : path) {
+    // This throws for a cycle of links.
+    resolved = resolve_existing_prefix(resolved / component);
+    if (const std::optional<fs::path> target = get_file_system().readlink(resolved)) {
+      resolved = resolve_existing_prefix(resolved.parent_path() / *target);
+    }
+  }
+  return resolved;
+}
+
 fs::path find_temp_directory() {
   const char* const value = std::getenv("TMPDIR");
   const fs::path directory = value != nullptr ? value : "/tmp";

@@ -35,6 +35,8 @@ SpaceBytes get_space_bytes(const std::filesystem::path& path);
 std::filesystem::path resolve_path(const std::filesystem::path& path);
 // Also accepts a path whose last components do not exist.
 std::filesystem::path resolve_existing_prefix(const std::filesystem::path& path);
+// Also follows a link whose target is missing, such as one into a disk that is not mounted.
+std::filesystem::path resolve_dangling_links(const std::filesystem::path& path);
 
 // Returns $TMPDIR or /tmp, or an empty path if that is not a directory.
 std::filesystem::path find_temp_directory();

@@ -16,7 +16,8 @@ class DiskSet;
 
 namespace pipesort::storage {
 class ParityService;
-}
+class RootCalls;
+}  // namespace pipesort::storage
 
 namespace pipesort::worker {
 
@@ -43,6 +44,9 @@ struct WorkerContext {
   // Absolute, with symbolic links resolved.
   std::vector<std::filesystem::path> import_roots;
   std::vector<std::filesystem::path> export_roots;
+  // See RootMounts::require_mounted().
+  std::function<void(const storage::RootCalls&, const std::filesystem::path&)> require_mounted_root =
+      [](const storage::RootCalls&, const std::filesystem::path&) {};
   // Sends the task's report at once instead of with the next heartbeat. Thread-safe, and does not block, so it may be
   // called with the task's own locks held.
   std::function<void()> notify;

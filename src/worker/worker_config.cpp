@@ -40,19 +40,6 @@ std::string get_label(const ConfigTable& table, std::string_view key, const std:
   return label;
 }
 
-// A link into a disk that is not mounted gives the same path as it does with that disk.
-std::filesystem::path resolve_dangling_links(const std::filesystem::path& path) {
-  std::filesystem::path resolved;
-  for (const std::filesystem::path& component : path) {
-    // This throws for a cycle of links.
-    resolved = io::resolve_existing_prefix(resolved / component);
-    if (const std::optional<std::filesystem::path> target = io::get_file_system().readlink(resolved)) {
-      resolved = io::resolve_existing_prefix(resolved.parent_path() / *target);
-    }
-  }
-  return resolved;
-}
-
 // A path on a file system that has failed or hangs cannot be resolved, and must not prevent the start.
 std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, std::string_view key) {
   constexpr Seconds kResolutionTimeout{10};
@@ -61,7 +48,7 @@ std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, 
     const auto resolved = std::make_shared<std::filesystem::path>(path);
     const io::DiskFuture resolution;
     std::make_shared<io::CallQueue>(1)->submit(
-        {}, [resolved] { *resolved = resolve_dangling_links(*resolved); }, resolution.make_callback());
+        {}, [resolved] { *resolved = io::resolve_dangling_links(*resolved); }, resolution.make_callback());
     if (resolution.wait_for(kResolutionTimeout, /*stop=*/{})) path = *resolved;
   }
   return paths;

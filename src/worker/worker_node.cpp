@@ -20,6 +20,12 @@ std::vector<std::filesystem::path> list_usable_directories(const io::DiskSet& di
   return directories;
 }
 
+std::vector<std::filesystem::path> list_roots(const WorkerConfig& config) {
+  std::vector<std::filesystem::path> roots = config.import_roots;
+  roots.insert(roots.end(), config.export_roots.begin(), config.export_roots.end());
+  return roots;
+}
+
 }  // namespace
 
 WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop_token& stop)
@@ -40,6 +46,7 @@ WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop
       peer_client_(transport_),
       round_service_(transport_),
       hardware_(config_, disks_, *arena_, stop),
+      root_mounts_(disks_, list_roots(config_)),
       leaders_([this] { return list_usable_directories(disks_); }),
       link_(transport_, config_.coordinators, leaders_, *this),
       tasks_(
@@ -158,6 +165,7 @@ WorkerContext WorkerNode::create_context(Seconds failure_timeout) {
   context.hardware = hardware_.get_hardware();
   context.import_roots = config_.import_roots;
   context.export_roots = config_.export_roots;
+  context.require_mounted_root = std::bind_front(&RootMounts::require_mounted, &root_mounts_);
   const auto change_hardware = [this](auto change, const pb::NodeHardware& hardware) {
     (hardware_.*change)(hardware);
     const MutexLock lock(mutex_);

@@ -13,6 +13,7 @@
 #include "worker/link_emulator.h"
 #include "worker/load_monitor.h"
 #include "worker/peer_memory.h"
+#include "worker/root_mounts.h"
 #include "worker/round_service.h"
 #include "worker/task_table.h"
 #include "worker/worker_config.h"
@@ -59,6 +60,7 @@ class WorkerNode final : private ControlHandler {
   storage::ParityService parity_service_{transport_};
   RoundService round_service_;
   HardwareStore hardware_;
+  RootMounts root_mounts_;
   LeaderStore leaders_;
   ControlLink link_;
   Mutex mutex_;

@@ -7,6 +7,7 @@ import uuid
 
 import pytest
 
+from harness.exports import count_started_tasks, wait_for_tasks
 from harness.mounts import mount_bindfs, requires_fuse
 from harness.program import EXIT_REFUSED
 from harness.records import assert_same_records, make_records
@@ -41,16 +42,26 @@ def test_delivery_with_older_change_times_is_imported(cluster):
     assert_same_records(cluster.get_bytes("raw"), read_files(paths))
 
 
-@pytest.mark.parametrize("options", [[], ["--expect-files", 6]], ids=["any-count", "expected-count"])
-def test_partly_deleted_input_is_reported_until_all_of_it_is_deleted(cluster, options):
+@pytest.mark.parametrize("options", [["--expect-files", 6], ["--expect-records", 600]], ids=["files", "records"])
+def test_rerun_with_a_count_succeeds_at_each_point_of_a_cleanup(cluster, options):
     paths = deliver_files(cluster, "night")
     expected_records = read_files(paths)
     command = import_night(cluster, *options)
+    for path in paths:
+        path.unlink()
+        assert cluster.run_json(*command, *options)["job_id"] == command[-1]
+    assert_same_records(cluster.get_bytes("raw"), expected_records)
+
+
+def test_partly_deleted_input_without_a_count_is_reported_until_all_of_it_is_deleted(cluster):
+    paths = deliver_files(cluster, "night")
+    expected_records = read_files(paths)
+    command = import_night(cluster)
     for path in paths[:-1]:
         path.unlink()
-        assert "are gone" in cluster.run(*command, *options, expected_exit_code=EXIT_REFUSED).stderr
+        assert "are gone" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
     paths[-1].unlink()
-    assert cluster.run_json(*command, *options)["job_id"] == command[-1]
+    assert cluster.run_json(*command)["job_id"] == command[-1]
     assert_same_records(cluster.get_bytes("raw"), expected_records)
 
 
@@ -210,6 +221,21 @@ def test_import_of_many_files_is_confirmed_while_a_sort_runs(start_cluster):
     cluster.wait_for_status("sort", lambda status: status["phase"] == "exchange", "the exchange has begun")
     cluster.client_config.write_text('retry_timeout = "10s"\n' + cluster.client_config.read_text())
     cluster.run(*command)
+
+
+def test_correction_is_noticed_on_a_worker_that_restarts_during_the_rerun(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="120s")
+    paths = deliver_files(cluster, "night")
+    command = import_night(cluster)
+    paths[0].write_bytes(make_records(10))
+    task_count = count_started_tasks(cluster, 1, command[-1])
+    cluster.pause("worker", 0)
+    rerun = cluster.spawn(*command)
+    wait_for_tasks(cluster, 1, command[-1], task_count)
+    cluster.kill("worker", 0)
+    cluster.start()
+    rerun.wait()
+    assert_same_records(cluster.get_bytes("raw"), read_files(paths))
 
 
 @pytest.mark.xfail(strict=True, reason="a rerun must work with a machine dead, and cannot read that machine's files")

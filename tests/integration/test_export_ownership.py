@@ -108,7 +108,6 @@ def test_copy_of_a_removed_export_can_be_imported_and_restored_while_a_worker_is
     assert_same_records(read_export([root / "night"]), OLD_RECORDS)
 
 
-@pytest.mark.xfail(strict=True, reason="a copy has the marker of the directory whose removal is pending")
 def test_copy_of_the_directory_of_a_down_worker_can_be_imported(cluster):
     cluster.run("export", "data", "night")
     shutil.copytree(cluster.list_disks(2)[0] / "export/night", cluster.list_disks(0)[0] / "import/copy")
@@ -117,8 +116,23 @@ def test_copy_of_the_directory_of_a_down_worker_can_be_imported(cluster):
     cluster.run("import", "archive", "--glob", "copy", "--worker", "worker-0")
 
 
-@pytest.mark.xfail(strict=True, reason="a copy has the part ID of the directory whose removal is pending")
-def test_returning_worker_keeps_a_restored_copy_in_its_own_root(cluster):
+def rename_directory(backup, directory):
+    shutil.rmtree(directory, ignore_errors=True)
+    backup.rename(directory)
+
+
+def copy_directory(backup, directory):
+    """The copy has the mtimes of the original, and can get its inode numbers."""
+    shutil.rmtree(directory, ignore_errors=True)
+    shutil.copytree(backup, directory)
+
+
+def overwrite_files(backup, directory):
+    shutil.copytree(backup, directory, copy_function=shutil.copyfile, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("restore_export", [rename_directory, copy_directory, overwrite_files])
+def test_returning_worker_keeps_a_restored_copy_in_its_own_root(cluster, restore_export):
     cluster.run("export", "data", "night")
     directories = list_export_directories(cluster)
     for directory in directories:
@@ -126,8 +140,7 @@ def test_returning_worker_keeps_a_restored_copy_in_its_own_root(cluster):
     cluster.kill_workers_and_wait(2)
     cluster.run("unexport", "night", "--job-id", "removal")
     for directory in directories:
-        shutil.rmtree(directory, ignore_errors=True)
-        directory.with_name("backup").rename(directory)
+        restore_export(directory.with_name("backup"), directory)
     expected_files = list_exported_files(directories)
     restored_directory = cluster.list_disks(2)[0] / "export/night"
     mtime_ns = restored_directory.stat().st_mtime_ns
@@ -138,6 +151,30 @@ def test_returning_worker_keeps_a_restored_copy_in_its_own_root(cluster):
     )
     wait_for_tasks(cluster, 2, "removal")
     assert list_exported_files(directories) == expected_files
+
+
+def test_returning_worker_removes_an_original_after_a_change_of_its_metadata(cluster):
+    cluster.run("export", "data", "night")
+    cluster.kill_workers_and_wait(2)
+    cluster.run("unexport", "night")
+    [directory] = list_export_directories(cluster)
+    directory.chmod(0o700)
+    os.link(list_exported_files([directory])[0], cluster.directory / "link")
+    cluster.start()
+    wait_until(lambda: not directory.exists(), "the export is gone")
+
+
+def test_copy_of_an_export_is_removed_only_if_all_workers_inspect_it(cluster):
+    cluster.run("export", "data", "night")
+    for directory in list_export_directories(cluster):
+        shutil.copytree(directory, directory.with_name("copy"))
+    cluster.kill_workers_and_wait(2)
+    assert "[worker-2] are down" in cluster.run("unexport", "copy", expected_exit_code=EXIT_REFUSED).stderr
+    assert_same_records(read_export(list_export_directories(cluster, "copy")), OLD_RECORDS)
+    cluster.start()
+    cluster.run("unexport", "copy")
+    assert list_export_directories(cluster, "copy") == []
+    assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
 
 
 def test_cancelled_retry_keeps_the_confirmed_export(cluster):

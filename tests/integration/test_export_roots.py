@@ -15,6 +15,7 @@ from harness.exports import (
     list_exported_files,
     make_exports_importable,
     read_export,
+    restart_with_roots,
     submit_blocked_export,
     wait_for_tasks,
 )
@@ -232,6 +233,21 @@ def test_unexport_that_finds_nothing_while_a_worker_is_down_is_refused(cluster):
     assert "[worker-0] are down" in cluster.run("unexport", "day", expected_exit_code=EXIT_REFUSED).stderr
 
 
+def test_mount_point_of_a_volume_without_a_disk_is_no_export_root(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    roots = [cluster.directory / f"disk-{index}" for index in range(2)]
+    restart_with_roots(cluster, lambda _: roots)
+    cluster.put_bytes("old", OLD_RECORDS)
+    with use_disk_images(cluster, roots[1:]) as [image]:
+        cluster.run("export", "old", "night")
+        image.unmount()
+        cluster.run("export", "old", "other")
+        assert os.listdir(roots[1]) == []
+        assert "not mounted" in cluster.run("unexport", "night", expected_exit_code=EXIT_FAILED).stderr
+        image.mount()
+        wait_until(lambda: not (roots[1] / "night").exists(), "the removal has ended")
+
+
 def test_new_leader_knows_that_a_stopped_worker_holds_an_export(cluster):
     cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_REFUSED)
     cluster.kill_workers_and_wait(0)
@@ -241,10 +257,34 @@ def test_new_leader_knows_that_a_stopped_worker_holds_an_export(cluster):
     assert "[night]" in cluster.run("nodes", "remove", "worker-0", expected_exit_code=EXIT_REFUSED).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="only a draining worker is asked for its exports")
 def test_worker_that_has_died_with_an_export_is_removed_only_by_force(cluster):
     cluster.kill_workers_and_wait(0)
-    cluster.run("nodes", "remove", "worker-0", expected_exit_code=EXIT_REFUSED)
+    command = ["nodes", "remove", "worker-0"]
+    assert "[night]" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+    cluster.run("nodes", "drain", "worker-0")
+    cluster.kill("coordinator", 0)
+    cluster.start_process("coordinator", 0)
+    cluster.wait_until_down(0)
+    assert "[night]" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+    wait_until(lambda: cluster.run(*command, "--force", expected_exit_code=None).exit_code == 0, "it is removed")
+
+
+@pytest.mark.parametrize(
+    "command", [["unexport", "night"], ["unexport", ".", "--older-than", "0s"], REPLACEMENT], ids=" ".join
+)
+def test_dead_worker_whose_export_is_gone_is_removed_without_force(cluster, command):
+    cluster.kill_workers_and_wait(0)
+    cluster.run(*command)
+    cluster.run("nodes", "remove", "worker-0")
+
+
+def test_dead_worker_with_a_shared_export_root_is_removed_without_force(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    restart_with_roots(cluster, lambda _: [cluster.directory / "shared"])
+    cluster.put_bytes("old", OLD_RECORDS)
+    cluster.run("export", "old", "night")
+    cluster.kill_workers_and_wait(0)
+    cluster.run("nodes", "remove", "worker-0")
 
 
 def test_returning_worker_runs_more_than_100_cleanups(cluster):

@@ -78,16 +78,27 @@ def test_mount_point_of_an_unmounted_disk_is_no_empty_root(start_cluster, case):
     assert list(mount_points[1].iterdir()) == []
 
 
-@pytest.mark.xfail(strict=True, reason="an empty mount point is recognized only by a failed disk of the worker")
-def test_mount_point_of_a_volume_without_a_disk_is_no_empty_root(start_cluster):
+@pytest.mark.parametrize("options", [[], ["--shared"]], ids=["local", "shared"])
+def test_mount_point_of_a_volume_without_a_disk_is_no_empty_root(start_cluster, options):
     cluster = start_cluster(nodes=1, disks=1)
-    roots = [cluster.directory / f"disk-{index}" for index in range(2)]
+    roots = [cluster.directory / f"disk {index}" for index in range(2)]
     for root in roots:
         write_file(root / "part", RECORDS)
     restart_with_roots(cluster, lambda _: roots)
+    command = ["import", "raw", "--glob", "part", "--replace", *options]
     with use_disk_images(cluster, roots[1:]) as [image]:
         image.unmount()
-        assert cluster.run("import", "raw", "--glob", "part", expected_exit_code=None).exit_code != 0
+        assert "not mounted" in cluster.run(*command, expected_exit_code=EXIT_FAILED).stderr
+        cluster.restart("worker", 0)
+        assert "not mounted" in cluster.run(*command, expected_exit_code=EXIT_FAILED).stderr
+        cluster.run(*command, "--expect-files", 1)
+        cluster.run("import", "other", "--glob", roots[0] / "part", *options)
+        image.mount()
+        cluster.run(*command)
+        assert_same_records(cluster.get_bytes("raw"), 2 * RECORDS)
+    restart_with_roots(cluster, lambda _: roots[:1])
+    restart_with_roots(cluster, lambda _: roots)
+    cluster.run(*command)
 
 
 def test_restarted_import_needs_the_files_of_its_first_listing(start_cluster):

@@ -4,11 +4,10 @@ from contextlib import closing
 
 import pytest
 from harness.network import Network
-from harness.records import make_records
+from harness.records import assert_same_records, make_records
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, reason="an import does not evict a holder that reaches no accumulator")
 def test_shared_import_avoids_an_isolated_worker(start_cluster):
     cluster = start_cluster(nodes=6, disks=1, memory="64MiB", failure_timeout="2s")
     root = cluster.directory / "shared"
@@ -21,3 +20,5 @@ def test_shared_import_avoids_an_isolated_worker(start_cluster):
         cluster.start()
         with network.block(*[link for index in range(1, 6) for link in ((index, 0), (0, index))]):
             cluster.run("import", "input", "--glob", f"{root}/*.dat", "--shared", "--parity")
+        cluster.kill_workers_and_wait(0, 1)
+        assert_same_records(cluster.get_bytes("input"), b"".join(path.read_bytes() for path in sorted(root.iterdir())))

@@ -226,7 +226,6 @@ def test_submission_is_rejected_only_for_what_no_queued_job_can_change(busy_clus
         busy_cluster.run("wait", job_id)
 
 
-@pytest.mark.xfail(strict=True, reason="the coordinator does not see that both paths name one directory")
 def test_unexport_through_a_symbolic_link_waits_for_an_earlier_export(busy_cluster):
     link_export_directories(busy_cluster)
     submit_job(busy_cluster, "export", "export", "history", "2027/night")

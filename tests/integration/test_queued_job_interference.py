@@ -71,16 +71,19 @@ def test_invalid_request_behind_a_writer_does_not_refuse_a_later_export(start_cl
     cluster.run("wait", "export")
 
 
-@pytest.mark.xfail(strict=True, reason="an unexport leaves no marker that could refuse the earlier export")
-def test_export_does_not_undo_a_later_unexport_through_a_symbolic_link(start_cluster):
+@pytest.mark.parametrize(
+    "arguments", [["current/night"], ["latest"], ["current", "--older-than", "0s"]], ids=["parent", "itself", "age"]
+)
+def test_export_does_not_undo_a_later_unexport_through_a_symbolic_link(start_cluster, arguments):
     cluster = start_idle_cluster(start_cluster)
     cluster.put_bytes("data", make_records(100))
     cluster.run("export", "data", "2027/night")
     for root in cluster.directory.glob("worker-*/disk-0/export"):
         (root / "current").symlink_to("2027")
+        (root / "latest").symlink_to("2027/night")
     start_blocking_job(cluster)
     cluster.run("export", "data", "2027/night", "--replace", "--detach", "--job-id", "earlier")
-    cluster.run("unexport", "current/night", "--detach", "--job-id", "later")
+    cluster.run("unexport", *arguments, "--detach", "--job-id", "later")
     end_blocking_job(cluster)
     cluster.run("wait", "earlier", expected_exit_code=None)
     cluster.run("wait", "later")

@@ -8,7 +8,9 @@ from pathlib import Path
 import pytest
 
 from harness.clients import NamedClient
+from harness.exports import list_export_directories, read_export, submit_blocked_export
 from harness.network import CLIENTS, Network
+from harness.program import EXIT_FAILED
 from harness.puts import wait_for_phase
 from harness.records import assert_same_records, make_records
 from harness.small_disks import resize_disk, use_small_disks
@@ -120,11 +122,34 @@ def test_put_with_parity_on_small_disks_survives_the_loss_of_a_target(start_clus
         client.wait()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export does not wait for the only copy of its input")
 def test_export_of_one_copy_waits_for_its_worker_as_a_sort_does(start_cluster):
     cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
     cluster.put_bytes("input", RECORDS, "--replicas", 1)
     cluster.kill_workers_and_wait(1)
     cluster.run("export", "input", "night", "--job-id", "export", "--detach")
+    cluster.put_bytes("other", RECORDS[:1000], "--replicas", 1)
+    cluster.run("export", "other", "other")
     cluster.start()
     cluster.run("wait", "export")
+    assert_same_records(read_export(list_export_directories(cluster)), RECORDS)
+
+
+def test_running_export_of_one_copy_waits_for_its_worker(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.put_bytes("input", RECORDS, "--replicas", 1)
+    submit_blocked_export(cluster, "export", "export", "input", "night", "--job-id", "export")
+    cluster.kill_workers_and_wait(2)
+    cluster.wait_for_status("export", lambda status: status["state"] != "running", "the job has noticed the loss")
+    cluster.throttle_workers("1GB/s")
+    cluster.start()
+    cluster.run("wait", "export")
+    assert_same_records(read_export(list_export_directories(cluster)), RECORDS)
+
+
+def test_export_of_one_copy_fails_after_input_wait_timeout(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    cluster.configure("coordinator", 0, input_wait_timeout="3s")
+    cluster.restart("coordinator", 0)
+    cluster.put_bytes("input", RECORDS, "--replicas", 1)
+    cluster.kill_workers_and_wait(1)
+    assert "workers that are down" in cluster.run("export", "input", "night", expected_exit_code=EXIT_FAILED).stderr

@@ -31,7 +31,7 @@ void migrate_cleanup_task(pb::ExportTask& task) {
 
 ExportLedger::ExportLedger(TermState& term, const Membership& membership, TaskDispatcher& tasks,
                            const catalog::CatalogEntries& entries)
-    : term_(term), membership_(membership), tasks_(tasks) {
+    : term_(term), membership_(membership), tasks_(tasks), holders_(term.catalog, entries) {
   const auto entry = entries.find(kExportLedgerKey);
   if (entry == entries.end()) return;
   const auto ledger = parse_catalog_entry<pb::ExportLedgerRecord>(*entry);
@@ -67,11 +67,16 @@ std::set<std::uint64_t> ExportLedger::list_removed_part_ids() const {
 }
 
 std::set<std::uint64_t> ExportLedger::list_changing_export_ids() const {
-  std::set<std::uint64_t> export_ids = list_unsuccessful_attempts();
+  std::set<std::uint64_t> export_ids;
+  for (const std::uint64_t attempt : list_unsuccessful_attempts())
+    export_ids.insert({attempt, get_id_of_copies(attempt)});
   for (const auto& entry : cleanups_) {
     const pb::ExportTask& task = entry.second.record.task();
     if (task.step() == pb::ExportTask::revoke && !task.has_begun_publication()) continue;
-    export_ids.insert(task.inspected_export_ids().begin(), task.inspected_export_ids().end());
+    for (const std::uint64_t export_id : task.inspected_export_ids()) {
+      export_ids.insert(export_id);
+      if (!task.inspected_copy_ids().empty()) export_ids.insert(get_id_of_copies(export_id));
+    }
   }
   return export_ids;
 }
@@ -97,6 +102,7 @@ std::uint64_t ExportLedger::begin_attempt(pb::ExportTask task) {
   if (const auto earlier = find_running_job(task.marker().job_id()); earlier != cleanups_.end()) {
     const pb::ExportTask& earlier_task = earlier->second.record.task();
     add_distinct_ids(*task.mutable_inspected_export_ids(), earlier_task.inspected_export_ids());
+    add_distinct_ids(*task.mutable_inspected_copy_ids(), earlier_task.inspected_copy_ids());
     task.set_has_begun_publication(earlier_task.has_begun_publication());
     cleanups_.erase(earlier);
   } else if (cleanups_.size() >= kMaxCleanupCount) {
@@ -133,6 +139,7 @@ void ExportLedger::stage_success(const std::string& job_id, const std::set<std::
                                  const ExportParts& inspected_parts) {
   Cleanup& cleanup = find_running_job(job_id)->second;
   pb::ExportTask& task = *cleanup.record.mutable_task();
+  holders_.stage_removal(task);
   if (task.has_begun_publication()) task.mutable_unsuccessful_attempts()->RemoveLast();
   if (task.mode() == pb::ExportTask::replace || !task.base_job_id().empty()) {
     // It takes the number of the revocation.

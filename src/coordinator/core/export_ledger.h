@@ -5,12 +5,13 @@
 #include <set>
 #include <string>
 
+#include "coordinator/core/export_holders.h"
 #include "coordinator/core/task_dispatcher.h"
 
 namespace pipesort::coordinator {
 
-// Each worker, with the part ID of each directory in which it has found a confirmed export.
-using ExportParts = std::set<std::pair<std::string, std::uint64_t>>;
+// Returns the ID that stands for the copies of an export in ExportLedger::list_changing_export_ids().
+inline std::uint64_t get_id_of_copies(std::uint64_t export_id) { return ~export_id; }
 
 // Numbers the attempts of exports, and cleans up after them. A worker may hold files or a marker that must not stay:
 // because the job has not succeeded, or because it has succeeded while the worker or one of its roots was unreachable.
@@ -50,6 +51,8 @@ class ExportLedger {
   void set_remaining_exports(const std::string& worker, std::set<std::string> directories);
   std::set<std::string> get_remaining_exports(const std::string& worker) const;
 
+  ExportHolders& get_holders() { return holders_; }
+
   void handle_registration(const std::string& worker);
   void handle_tick();
 
@@ -75,6 +78,7 @@ class ExportLedger {
   TermState& term_;
   const Membership& membership_;
   TaskDispatcher& tasks_;
+  ExportHolders holders_;
   std::uint64_t last_attempt_ = 0;
   // By the number of the job's last attempt.
   std::map<std::uint64_t, Cleanup> cleanups_;

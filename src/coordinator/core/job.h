@@ -38,6 +38,8 @@ class JobContext {
   virtual std::string get_succeeded_attempt_id() const = 0;
   // The exports that were submitted after this job, and have succeeded.
   virtual std::vector<std::string> list_later_export_job_ids() const = 0;
+  // The directories that such unexports have removed.
+  virtual std::set<std::string> list_later_removed_directories() const = 0;
   virtual const CoordinatorOptions& get_options() const = 0;
   // The job clock, for timeouts. It is monotonic, and stands still while the coordinator is blocked.
   virtual double get_seconds() const = 0;
@@ -49,6 +51,9 @@ class JobContext {
   // Returns a dataset that the request names as input. It is pinned before the job is constructed, so the constructor
   // may call this.
   virtual ManifestPointer get_input(const std::string& name) const = 0;
+  // For an export without tasks. Returns true if the job goes back to the queue, because its input needs a worker that
+  // may still return.
+  virtual bool try_wait_for_input() = 0;
   // Returns the dataset that publish() would replace now, or null.
   virtual ManifestPointer find_replaced_dataset() const = 0;
   // Returns all named datasets and the retired ones that need a draining worker, and pins them until the job ends.

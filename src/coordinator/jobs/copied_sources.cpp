@@ -120,7 +120,7 @@ void set_source_files(const pb::ImportRequest& request, const TaskOutcomes& list
   }
 }
 
-std::optional<std::string> compare_source_files(const pb::ImportRequest& request, bool has_other_expectation,
+std::optional<std::string> compare_source_files(const pb::ImportRequest& request, const pb::ImportRequest& repetition,
                                                 const pb::Manifest& copy, const TaskOutcomes& listings,
                                                 const WorkerMap& workers) {
   // Release 0.4.1 and earlier ones stored only the latest ctime on each worker.
@@ -158,7 +158,12 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
   if (missing_count == 0 || remaining_path.empty()) return std::nullopt;
   std::string reason = fmt::format("{} of the file_count={} files that were copied into dataset {} are gone",
                                    missing_count, is_missing_by_source_id.size(), copy.header().name());
-  if (has_other_expectation) return reason;
+  if ((repetition.has_expected_file_count() && repetition.expected_file_count() != is_missing_by_source_id.size()) ||
+      (repetition.has_expected_record_count() &&
+       repetition.expected_record_count() != copy.header().tally().record_count())) {
+    return reason;
+  }
+  if (has_expected_count(repetition) || has_expected_count(request)) return std::nullopt;
   throw RefusedError(
       "{}, but others such as {:?} remain; to keep the dataset, delete those too, or to replace it by them, pass "
       "--retry-failed and their count as --expect-files",

@@ -30,6 +30,7 @@ class ExportJob final : public Job {
   }
 
   void start() override {
+    if (context_.try_wait_for_input()) return;
     // A worker may have returned with other disk indexes.
     dataset_ = context_.get_input(dataset_->header().name());
     select_participants();
@@ -106,7 +107,7 @@ class ExportJob final : public Job {
 
   void prepare_directories(const TaskOutcomes& outcomes) {
     refuse_imported_export_files(context_, task_, outcomes);
-    inspected_parts_ = list_inspected_parts(outcomes);
+    inspected_parts_ = list_export_parts(outcomes);
     begin_export_attempt(ledger_, outcomes, task_);
     run_step(pb::ExportTask::prepare, &ExportJob::write_files);
   }
@@ -150,6 +151,7 @@ class ExportJob final : public Job {
 
   void finish(const TaskOutcomes& outcomes) {
     ledger_.stage_success(context_.get_job_id(), list_completed_workers(outcomes), inspected_parts_);
+    ledger_.get_holders().stage_export(task_, list_export_parts(outcomes));
     context_.succeed();
   }
 

@@ -44,6 +44,8 @@ void reset_export_task(const JobContext& context, const ExportLedger& ledger, pb
   task.set_succeeded_attempt_id(context.get_succeeded_attempt_id());
   const std::vector<std::string> later_job_ids = context.list_later_export_job_ids();
   task.mutable_later_job_ids()->Assign(later_job_ids.begin(), later_job_ids.end());
+  const std::set<std::string> directories = context.list_later_removed_directories();
+  task.mutable_later_removed_directories()->Assign(directories.begin(), directories.end());
   *task.mutable_path_prefixes() = context.get_path_prefixes();
   const std::set<std::uint64_t> attempts = ledger.list_unsuccessful_attempts();
   task.mutable_unsuccessful_attempts()->Assign(attempts.begin(), attempts.end());
@@ -51,11 +53,15 @@ void reset_export_task(const JobContext& context, const ExportLedger& ledger, pb
 
 void begin_export_attempt(ExportLedger& ledger, const TaskOutcomes& outcomes, pb::ExportTask& task) {
   std::set<std::uint64_t> export_ids;
+  std::set<std::uint64_t> copy_ids;
   for (const auto& [worker, outcome] : outcomes) {
     const auto& worker_export_ids = outcome.report.dataset_result().export_ids();
     export_ids.insert(worker_export_ids.begin(), worker_export_ids.end());
+    const auto& worker_copy_ids = outcome.report.dataset_result().export_copy_ids();
+    copy_ids.insert(worker_copy_ids.begin(), worker_copy_ids.end());
   }
   task.mutable_inspected_export_ids()->Assign(export_ids.begin(), export_ids.end());
+  task.mutable_inspected_copy_ids()->Assign(copy_ids.begin(), copy_ids.end());
   task.mutable_marker()->set_attempt(ledger.begin_attempt(task));
 }
 
@@ -82,7 +88,7 @@ void refuse_imported_export_files(JobContext& context, const pb::ExportTask& tas
   }
 }
 
-ExportParts list_inspected_parts(const TaskOutcomes& outcomes) {
+ExportParts list_export_parts(const TaskOutcomes& outcomes) {
   ExportParts parts;
   for (const auto& [worker, outcome] : outcomes) {
     for (const std::uint64_t part_id : outcome.report.dataset_result().export_part_ids())

@@ -19,8 +19,8 @@ void begin_export_attempt(ExportLedger& ledger, const TaskOutcomes& outcomes, pb
 // has not answered runs the removal later, so its files are judged by their paths.
 void refuse_imported_export_files(JobContext& context, const pb::ExportTask& task, const TaskOutcomes& outcomes);
 
-// `outcomes` are those of the step inspect.
-ExportParts list_inspected_parts(const TaskOutcomes& outcomes);
+// `outcomes` are those of the step inspect or complete.
+ExportParts list_export_parts(const TaskOutcomes& outcomes);
 
 // Returns the workers whose task has succeeded below each of their roots.
 std::set<std::string> list_completed_workers(const TaskOutcomes& outcomes);

@@ -32,6 +32,12 @@ std::vector<std::string> list_addressed_workers(const pb::ImportRequest& request
   return names;
 }
 
+void require_mounted_roots(const std::string& worker, const google::protobuf::RepeatedPtrField<std::string>& failures) {
+  if (failures.empty()) return;
+  throw Error(ErrorCode::kFailed, "{}; mount it, or pass --expect-files or --expect-records",
+              attribute_error(worker, failures[0]));
+}
+
 }  // namespace
 
 TaskSpecs plan_import_listing(const pb::ImportRequest& request, const WorkerMap& workers) {
@@ -56,8 +62,11 @@ void require_import_answers(const TaskOutcomes& outcomes) {
 }
 
 void require_complete_roots(const pb::ImportRequest& request, const WorkerMap& workers, const TaskOutcomes& outcomes) {
-  if (has_expected_count(request) || request.mode() == pb::ImportRequest::shared) return;
+  if (has_expected_count(request)) return;
   for (const auto& [worker, outcome] : outcomes) {
+    require_mounted_roots(worker, outcome.report.dataset_result().unmounted_root_failures());
+    // Shared files lie neither on a worker's machine nor on its disks.
+    if (request.mode() == pb::ImportRequest::shared) continue;
     if (const std::string& address = workers.at(worker).displaced_address; !address.empty()) {
       throw Error(ErrorCode::kFailed,
                   "worker {0} has taken its name from the machine at address={1}, whose files import would omit; if "
@@ -65,10 +74,7 @@ void require_complete_roots(const pb::ImportRequest& request, const WorkerMap& w
                   "--expect-records",
                   worker, address);
     }
-    const auto& failures = outcome.report.dataset_result().import_root_failures();
-    if (failures.empty()) continue;
-    throw Error(ErrorCode::kFailed, "{}; mount it, or pass --expect-files or --expect-records",
-                attribute_error(worker, failures[0]));
+    require_mounted_roots(worker, outcome.report.dataset_result().import_root_failures());
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "coordinator/core/export_ledger.h"
 #include "coordinator/jobs/import_listing.h"
 #include "storage/files/export_file_name.h"
 #include "util/request_lists.h"
@@ -104,8 +105,10 @@ std::optional<FileOfExport> find_file_of_exports(const TaskOutcomes& outcomes,
                                                  const std::set<std::uint64_t>& removed_part_ids) {
   for (const auto& [worker, outcome] : outcomes) {
     for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
-      if (export_ids.contains(listed.export_id()) && !removed_part_ids.contains(listed.export_part_id()))
-        return FileOfExport{listed.export_id(), listed.export_part_id(), describe_listed_file(worker, listed)};
+      const std::uint64_t export_id =
+          listed.is_export_copy() ? get_id_of_copies(listed.export_id()) : listed.export_id();
+      if (export_ids.contains(export_id) && !removed_part_ids.contains(listed.export_part_id()))
+        return FileOfExport{export_id, listed.export_part_id(), describe_listed_file(worker, listed)};
     }
   }
   return std::nullopt;

@@ -240,6 +240,9 @@ void Ingest::commit() {
   pb::Manifest manifest = make_manifest();
   record::check_listed_checksum(header_, record::Tally::from_message(manifest.header().tally()));
   header_ = manifest.header();
+  if (std::ranges::all_of(sources_, [](const ImportSource& source) { return source.holders.size() > 1; })) {
+    pre_commit_.enable_eviction(isolated_workers_, isolated_workers_);
+  }
   pre_commit_.start(std::move(manifest), [this](PreCommitResult result) {
     if (result.lost_file_ids.empty()) {
       result.manifest.mutable_source_files()->Swap(&source_files_);
@@ -247,6 +250,12 @@ void Ingest::commit() {
       return context_.publish(std::move(result.manifest));
     }
     for (const std::uint64_t file_id : result.lost_file_ids) copies_[indexes_by_file_id_.at(file_id)].tally.reset();
+    for (const std::string& worker : result.isolated_workers) {
+      isolated_workers_.insert(worker);
+      for (const std::uint32_t disk_index : context_.get_workers().at(worker).list_writable_disks({})) {
+        failed_disks_.insert({worker, disk_index});
+      }
+    }
     failure_ = result.loss_description;
     continue_copies();
   });

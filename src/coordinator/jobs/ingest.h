@@ -55,7 +55,9 @@ class Ingest {
   std::vector<Copy> copies_;
   std::map<std::uint64_t, std::size_t> indexes_by_file_id_;
   google::protobuf::RepeatedPtrField<pb::ParityGroup> groups_;
-  // Disks on which a write has failed.
+  // Workers that could not send their files to others.
+  std::set<std::string> isolated_workers_;
+  // Their disks, and those on which a write has failed.
   DiskIdSet failed_disks_;
   std::string failure_ = "a worker was lost after it had copied its files";
 };

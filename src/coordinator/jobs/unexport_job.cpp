@@ -67,21 +67,36 @@ class UnexportJob final : public Job {
       }
     }
     // After a failover, the earlier leader may have removed the export.
-    if (directories_.empty() && !request_.has_older_than_seconds() && !ledger_.has_begun(context_.get_job_id())) {
-      const std::vector<std::string> workers = list_other_workers(list_completed_workers(outcomes));
-      if (workers.empty()) throw NotFoundError("no worker has an export in directory={}", request_.directory());
-      require_usable_roots(outcomes);
-      throw RefusedError("no worker that is up has an export in directory={}, and workers [{}] are down",
-                         request_.directory(), fmt::join(workers, ", "));
-    }
+    if (!request_.has_older_than_seconds() && !ledger_.has_begun(context_.get_job_id())) require_export(outcomes);
     refuse_imported_export_files(context_, task_, outcomes);
     if (request_.dry_run()) {
       require_usable_roots(outcomes);
       return context_.succeed();
     }
-    inspected_parts_ = list_inspected_parts(outcomes);
+    inspected_parts_ = list_export_parts(outcomes);
     begin_export_attempt(ledger_, outcomes, task_);
     run_step(pb::ExportTask::remove, std::bind_front(&UnexportJob::finish, this));
+  }
+
+  // A worker that has not answered removes only originals, so the job must have found one.
+  void require_export(const TaskOutcomes& outcomes) const {
+    const std::vector<std::string> workers = list_other_workers(list_completed_workers(outcomes));
+    if (workers.empty() && directories_.empty()) {
+      throw NotFoundError("no worker has an export in directory={}", request_.directory());
+    }
+    int export_count = 0;
+    int copy_count = 0;
+    for (const auto& [worker, outcome] : outcomes) {
+      export_count += outcome.report.dataset_result().export_ids_size();
+      copy_count += outcome.report.dataset_result().export_copy_ids_size();
+    }
+    const bool has_only_copies = copy_count > 0 && copy_count == export_count;
+    if (workers.empty() || (!directories_.empty() && !has_only_copies)) return;
+    require_usable_roots(outcomes);
+    throw RefusedError(
+        "{} in directory={}, and workers [{}] are down",
+        has_only_copies ? "all workers must inspect the copy of an export" : "no worker that is up has an export",
+        request_.directory(), fmt::join(workers, ", "));
   }
 
   void finish(const TaskOutcomes& outcomes) {

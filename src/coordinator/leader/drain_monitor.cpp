@@ -18,9 +18,11 @@ void DrainMonitor::handle_tick() {
   for (const auto& [name, worker] : workers) {
     if (worker.is_draining && !earlier_job_ids_.contains(name)) earlier_job_ids_[name] = list_writing_jobs();
     if (has_current_listing(name)) cluster_.exports.set_remaining_exports(name, list_remaining_exports(name));
+    const bool has_no_exports = worker.is_draining && has_current_listing(name) && list_remaining_exports(name).empty();
+    if (has_no_exports) cluster_.exports.get_holders().stage_worker_release(name);
     // A task may be changing its exports.
     if (!worker.is_draining || !worker.is_live || cluster_.tasks.has_tasks(name)) continue;
-    if (has_current_listing(name) && list_remaining_exports(name).empty()) continue;
+    if (has_no_exports) continue;
     request_listing(name);
     const auto staying = std::ranges::find_if(
         workers, [](const auto& entry) { return entry.second.is_live && !entry.second.is_draining; });
@@ -69,6 +71,7 @@ void DrainMonitor::request_listing(const std::string& worker) {
 void DrainMonitor::discard_listing(const std::string& worker) {
   const WorkerMap& workers = cluster_.membership.get_workers();
   if (!workers.contains(worker) || !workers.at(worker).is_draining) cluster_.exports.set_remaining_exports(worker, {});
+  if (!workers.contains(worker)) cluster_.exports.get_holders().stage_worker_release(worker);
   if (const auto discarded = listings_.extract(worker))
     cluster_.tasks.release_task(discarded.mapped().task_id.value_or(0));
 }
@@ -117,8 +120,9 @@ void DrainMonitor::fill_node_status(const WorkerInfo& worker, pb::NodeStatus& st
 }
 
 void DrainMonitor::refuse_remaining_exports(const std::string& worker) const {
-  const std::set<std::string> exports =
+  std::set<std::string> exports =
       has_current_listing(worker) ? list_remaining_exports(worker) : cluster_.exports.get_remaining_exports(worker);
+  if (exports.empty()) exports = cluster_.exports.get_holders().list_exclusive_exports(worker);
   if (exports.empty()) return;
   throw RefusedError(
       "worker {0} holds a part of the exports [{1}]: start it and run `nodes retire {0}`, or pass --force to give up "

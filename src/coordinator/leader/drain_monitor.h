@@ -9,7 +9,7 @@
 
 namespace pipesort::coordinator {
 
-// Finds the records that draining workers still hold. The catalog has no list of exports, so it asks the workers.
+// Finds the records that draining workers still hold. Users can move and delete exports, so it asks the workers.
 class DrainMonitor {
  public:
   DrainMonitor(ClusterState& cluster, const JobQueue& queue) : cluster_(cluster), queue_(queue) {}
@@ -20,7 +20,7 @@ class DrainMonitor {
 
   // Sets the state and the remaining datasets, jobs and exports of a draining worker.
   void fill_node_status(const WorkerInfo& worker, pb::NodeStatus& status) const;
-  // Throws RefusedError if the worker held a part of an export when it was last asked.
+  // Throws RefusedError if the worker held a part of an export when it was last asked, or has written one since.
   void refuse_remaining_exports(const std::string& worker) const;
   // Throws RefusedError if the worker is down, and a dataset that lists it is unavailable or still being checked.
   void refuse_unavailable_datasets(const std::string& worker) const;

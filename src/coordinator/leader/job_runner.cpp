@@ -90,16 +90,48 @@ JobRunner::~JobRunner() { cluster_.space.release_space(record_.status().job_id()
 
 const std::string& JobRunner::get_requested_job_id() const { return coordinator::get_requested_job_id(record_); }
 
-std::vector<std::string> JobRunner::list_later_export_job_ids() const {
-  std::vector<std::string> job_ids;
+std::vector<const pb::JobStatus*> JobRunner::list_later_successes() const {
+  std::vector<const pb::JobStatus*> statuses;
   for (const std::string& job_id : cluster_.history.get_job_ids()) {
     const pb::JobRecord& other = *cluster_.history.find_record(job_id);
-    if (other.sequence() > record_.sequence() && other.status().state() == pb::JobStatus::succeeded &&
-        other.status().request().has_export_()) {
-      job_ids.push_back(job_id);
+    if (other.sequence() > record_.sequence() && other.status().state() == pb::JobStatus::succeeded) {
+      statuses.push_back(&other.status());
     }
   }
+  return statuses;
+}
+
+std::vector<std::string> JobRunner::list_later_export_job_ids() const {
+  std::vector<std::string> job_ids;
+  for (const pb::JobStatus* status : list_later_successes()) {
+    if (status->request().has_export_()) job_ids.push_back(status->job_id());
+  }
   return job_ids;
+}
+
+std::set<std::string> JobRunner::list_later_removed_directories() const {
+  std::set<std::string> directories;
+  for (const pb::JobStatus* status : list_later_successes()) {
+    if (!status->request().has_unexport() || status->request().unexport().dry_run()) continue;
+    directories.insert(status->export_directories().begin(), status->export_directories().end());
+  }
+  return directories;
+}
+
+bool JobRunner::is_waiting_for_input() const {
+  if (!get_request().has_export_() || pins_.empty()) return false;
+  const auto may_return = [this](const WorkerMap::value_type& entry) {
+    return !entry.second.is_live && get_seconds() - entry.second.lost_seconds < term_.options.input_wait_seconds &&
+           !pins_.front()->get_replicas(entry.first).empty();
+  };
+  return std::ranges::any_of(get_workers(), may_return) &&
+         pins_.front()->get_condition(cluster_.membership).health == pb::DatasetStatus::unavailable;
+}
+
+bool JobRunner::try_wait_for_input() {
+  if (!is_waiting_for_input()) return false;
+  request_requeue("input_wait", "the input needs a worker that is down");
+  return true;
 }
 
 void JobRunner::stage_earlier_outcome(const pb::JobRecord& earlier, const pb::JobRecord* previous_writer) {

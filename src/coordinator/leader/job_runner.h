@@ -43,6 +43,9 @@ class JobRunner final : public ResumableJobContext {
   }
   bool has_main_pool() const { return is_running() && budget_.pool() == pb::MemoryBudget::main; }
   bool is_waiting_for_budget() const;
+  // Whether this is an export whose input is unavailable, and has a holder that has been down for less than
+  // input_wait_timeout. It waits in the queue, because a running export would exclude other exports and imports.
+  bool is_waiting_for_input() const;
   // Returns the result of choose_reserve_budget(), which is kept while `reserve_bytes` and the inputs stay the same.
   std::optional<std::size_t> get_reserve_demand(std::size_t reserve_bytes) const;
   // Starts or continues a job that is waiting for a budget. It gives the budget back if start() leaves it queued.
@@ -98,6 +101,8 @@ class JobRunner final : public ResumableJobContext {
   const std::string& get_requested_job_id() const override;
   std::string get_succeeded_attempt_id() const override { return record_.succeeded_attempt_id(); }
   std::vector<std::string> list_later_export_job_ids() const override;
+  std::set<std::string> list_later_removed_directories() const override;
+  bool try_wait_for_input() override;
   const CoordinatorOptions& get_options() const override { return term_.options; }
   double get_seconds() const override { return term_.get_seconds(); }
   std::uint64_t generate_id() override { return term_.environment.generate_id(); }
@@ -148,6 +153,8 @@ class JobRunner final : public ResumableJobContext {
   void succeed() override;
 
  private:
+  std::vector<const pb::JobStatus*> list_later_successes() const;
+
   struct ReserveDemand {
     std::size_t reserve_bytes = 0;
     std::optional<std::size_t> budget_bytes;

@@ -43,6 +43,12 @@ bool may_overlap(const std::string& first_prefix, const std::string& second_pref
          second_prefix.starts_with(first_prefix);
 }
 
+// A symbolic link can give their parents another path. An export that a later job has overtaken all the same is refused
+// by the workers.
+bool have_same_name(const std::filesystem::path& first_prefix, const std::filesystem::path& second_prefix) {
+  return first_prefix.parent_path().filename() == second_prefix.parent_path().filename();
+}
+
 bool would_miss_deadline(const pb::JobStatus& status) {
   const double deadline_seconds = status.request().deadline_seconds();
   return status.elapsed_seconds() + kForecastMargin * status.remaining_seconds() >
@@ -75,7 +81,8 @@ void JobScheduler::sort_by_rank() {
     if (changes_exports(request)) {
       const std::string prefix = get_export_path_prefix(request);
       for (const auto& [later_prefix, later_job] : later_jobs_by_prefix) {
-        if (!may_overlap(prefix, later_prefix)) continue;
+        const bool may_be_removed = later_job->get_request().has_unexport() && have_same_name(prefix, later_prefix);
+        if (!may_overlap(prefix, later_prefix) && !may_be_removed) continue;
         earlier_exports_[later_job] = *job;
         rank = std::max(rank, ranks_.at(later_job));
       }
@@ -114,7 +121,7 @@ bool JobScheduler::is_excluded(const JobRunner& job) const {
 
 bool JobScheduler::is_eligible(const JobRunner& job) const {
   if (job.is_running()) return job.is_waiting_for_budget();
-  return !job.is_finished() && !is_waiting_for_earlier_job(job) && !is_excluded(job);
+  return !job.is_finished() && !is_waiting_for_earlier_job(job) && !job.is_waiting_for_input() && !is_excluded(job);
 }
 
 bool JobScheduler::is_overtaken(const JobRunner& job) const {
@@ -126,7 +133,8 @@ bool JobScheduler::is_overtaken(const JobRunner& job) const {
 
 void JobScheduler::record_exclusion(const JobRunner& job) {
   // Repairs exclude only each other, so they leave gaps.
-  if (job.is_running() || job.is_finished() || job.get_request().has_repair() || is_waiting_for_earlier_job(job))
+  if (job.is_running() || job.is_finished() || job.get_request().has_repair() || is_waiting_for_earlier_job(job) ||
+      job.is_waiting_for_input())
     return;
   const JobRunner* const holder = find_main_holder();
   const bool follows_holder =

@@ -30,10 +30,13 @@ bool has_other_expectation(const pb::ImportRequest& earlier, const pb::ImportReq
          (request.has_expected_record_count() && request.expected_record_count() != earlier.expected_record_count());
 }
 
-// A copy stays valid without its files, so a lost worker or disk does not count as a failure of its listing.
-Reason check_listing_failures(const TaskOutcomes& outcomes) {
+// A copy stays valid without its files, so a dead worker or a lost disk does not count as a failure of its listing.
+Reason check_listing_failures(const TaskOutcomes& outcomes, const WorkerMap& workers) {
   for (const auto& [worker, outcome] : outcomes) {
     const pb::TaskFailure& failure = outcome.report.failure();
+    if (failure.is_loss() && workers.contains(worker) && workers.at(worker).is_live) {
+      throw UnavailableError("worker {} has restarted before it listed the input of the earlier import", worker);
+    }
     if (outcome.report.state() != pb::TaskReport::failed || failure.cause() != pb::TaskFailure::permanent) continue;
     const std::string message = attribute_error(worker, failure.error().message());
     if (static_cast<ErrorCode>(failure.error().code()) == ErrorCode::kInvalidInput)
@@ -238,9 +241,8 @@ Reason ResultChecker::check_outcomes(const pb::JobRecord& job, const pb::JobRequ
   const bool is_count_corrected = has_other_expectation(earlier.import(), request.import());
   if (!is_count_corrected) drop_omitted_listings(job.status(), output->header(), outcomes);
   if (!earlier.import().parity()) return check_import(earlier.import(), output->header(), outcomes);
-  if (Reason reason = check_listing_failures(outcomes)) return reason;
-  return compare_source_files(earlier.import(), is_count_corrected, *output, outcomes,
-                              cluster_.membership.get_workers());
+  if (Reason reason = check_listing_failures(outcomes, cluster_.membership.get_workers())) return reason;
+  return compare_source_files(earlier.import(), request.import(), *output, outcomes, cluster_.membership.get_workers());
 }
 
 ResultChecker::Check& ResultChecker::start_check(const CheckKey& key, const pb::JobRecord& job) {

@@ -14,6 +14,7 @@ namespace pipesort::coordinator {
 // Keys and key prefixes. proto/catalog.proto describes the values.
 inline constexpr const char* kCatalogHeaderKey = "header";
 inline constexpr const char* kExportLedgerKey = "exports";
+inline constexpr std::string_view kExportPrefix = "export/";
 inline constexpr std::string_view kWorkerPrefix = "worker/";
 inline constexpr std::string_view kJobPrefix = "job/";
 inline constexpr std::string_view kJobDetailPrefix = "job_detail/";

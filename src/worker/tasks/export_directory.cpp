@@ -12,6 +12,7 @@
 #include "util/fingerprint.h"
 #include "util/json.h"
 #include "util/random_id.h"
+#include "worker/tasks/export_identity.h"
 #include "worker/tasks/export_marker.h"
 
 namespace pipesort::worker {
@@ -46,6 +47,12 @@ std::optional<pb::ImportedFile> describe_file(const fs::path& path) {
   file.set_size(status.st_size);
   file.set_mtime_ns(io::convert_status(status).mtime_ns);
   return file;
+}
+
+// An export that is only in a backup has been inspected, and the files in `directory` are those of its replacement.
+std::optional<std::uint64_t> find_current_copy_id(const fs::path& directory, const pb::ExportMarker& confirmed) {
+  const std::optional<pb::ExportMarker> marker = read_marker(directory / kCompleteMarkerName);
+  return marker && get_export_id(*marker) == get_export_id(confirmed) ? find_copy_id(directory, *marker) : std::nullopt;
 }
 
 }  // namespace
@@ -94,6 +101,8 @@ bool ExportDirectory::may_remove() const {
   if (!current || current->is_foreign()) return false;
   const std::optional<pb::ExportMarker> confirmed = find_confirmed_marker();
   if (!confirmed) return true;
+  const std::optional<std::uint64_t> copy_id = find_current_copy_id(path_, *confirmed);
+  if (copy_id && std::ranges::count(task_->inspected_copy_ids(), *copy_id) == 0) return false;
   return std::ranges::count(task_->inspected_export_ids(), get_export_id(*confirmed)) > 0 &&
          std::ranges::count(task_->removed_part_ids(), get_export_part_id(*confirmed)) == 0;
 }
@@ -133,6 +142,7 @@ pb::DatasetTaskResult ExportDirectory::inspect() const {
     }
     result.add_export_ids(get_export_id(*marker));
     result.add_export_part_ids(get_export_part_id(*marker));
+    if (const auto copy_id = find_current_copy_id(path_, *marker)) result.add_export_copy_ids(*copy_id);
   }
   if (task_->mode() != pb::ExportTask::unexport && !entries.foreign_names.empty()) {
     refuse_foreign_name(entries.foreign_names.front());
@@ -382,12 +392,16 @@ void ExportDirectory::publish_file(const std::string& name) const {
   io::rename_path(staging_path_ / name, path_ / name);
 }
 
-void ExportDirectory::complete() const {
+pb::DatasetTaskResult ExportDirectory::complete() const {
   pb::ExportMarker marker = task_->marker();
   for (const std::string& name : list_entries().exported_names) marker.add_file_names(name);
+  *marker.mutable_identity() = read_export_identity(path_, marker);
   write_marker(kCompleteMarkerName, marker);
   remove_entry(kIncompleteMarkerName);
   release();
+  pb::DatasetTaskResult result;
+  if (!marker.file_names().empty()) result.add_export_part_ids(get_export_part_id(marker));
+  return result;
 }
 
 void ExportDirectory::remove_incomplete_marker() const {

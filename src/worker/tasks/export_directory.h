@@ -58,7 +58,8 @@ class ExportDirectory {
   // Moves a file out of the staging directory. The caller syncs the directory.
   void publish_file(const std::string& name) const;
   // Replaces _INCOMPLETE with the task's marker, which gets the directory's file names, and releases the claim.
-  void complete() const;
+  // Returns its part ID, unless it has no files.
+  pb::DatasetTaskResult complete() const;
   // Removes an export that is unconfirmed, or that the task's job has inspected, under a claim of its own. Needs no
   // free space. Throws SupersededError.
   void remove() const;

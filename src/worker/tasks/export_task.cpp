@@ -56,6 +56,7 @@ class ExportStep {
         if (!is_root_usable(*context.disks, calls_, root)) {
           throw IoError("{} is missing, or lies on a failed disk", root.string());
         }
+        context.require_mounted_root(calls_, root);
         roots.push_back(root);
       } catch (const IoError& error) {
         if (may_hold_directory(root)) record_skip(error.what());
@@ -73,6 +74,7 @@ class ExportStep {
         directories_.emplace_back(std::move(path), task_, context.name);
       }
     }
+    if (task_.step() == pb::ExportTask::inspect && !is_unexport) refuse_later_removed_directories(roots);
   }
 
   void run(const std::stop_token& stop) {
@@ -116,6 +118,20 @@ class ExportStep {
     return directory.is_relative() || storage::is_within_directory(directory, root) ||
            storage::is_within_directory(root, directory) ||
            storage::is_within_directory(resolve_existing_prefix(directory), root);
+  }
+
+  void refuse_later_removed_directories(const PathList& roots) const {
+    const auto get_prefix = [](const ExportDirectory& directory) { return directory.get_path() / ""; };
+    for (const std::string& directory : task_.later_removed_directories()) {
+      for (const fs::path& root : roots) {
+        const fs::path removed_path =
+            calls_.run(root / directory, [path = root / directory] { return io::resolve_dangling_links(path); });
+        if (std::ranges::count(directories_, removed_path / "", get_prefix) > 0) {
+          throw RefusedError("an unexport that was submitted after this job has removed directory={} under the path {}",
+                             task_.directory(), directory);
+        }
+      }
+    }
   }
 
   void record_resolved_directory(const fs::path& path) {

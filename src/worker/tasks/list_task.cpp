@@ -8,6 +8,7 @@
 #include "util/concurrency/parallel.h"
 #include "util/concurrency/wait.h"
 #include "worker/heap_allowance.h"
+#include "worker/tasks/export_identity.h"
 #include "worker/tasks/export_marker.h"
 #include "worker/tasks/root_disks.h"
 #include "worker/tasks/root_paths.h"
@@ -38,10 +39,12 @@ class ExportRecognizer {
         throw InvalidInputError("input file {:?} is unfinished: its directory has {}", path.string(), marker_->name);
       }
       if (marker_) record_marker(*marker_);
+      is_copy_ = marker_ && is_proven_copy(directory_, marker_->content);
     }
     if (!marker_ || !marker_->owns_file(path.filename())) return;
     listed.set_export_id(get_export_id(marker_->content));
     listed.set_export_part_id(get_export_part_id(marker_->content));
+    listed.set_is_export_copy(is_copy_);
   }
 
   const pb::DatasetTaskResult& get_result() const { return result_; }
@@ -59,6 +62,7 @@ class ExportRecognizer {
 
   std::filesystem::path directory_;
   std::optional<CurrentMarker> marker_;
+  bool is_copy_ = false;
   pb::DatasetTaskResult result_;
 };
 
@@ -80,6 +84,25 @@ const io::Disk* find_missing_disk(const io::DiskSet& disks, const storage::RootC
     if (storage::is_within_directory(disk.get_directory(), root) && !is_disk_present(disk, calls)) return &disk;
   }
   return find_failed_disk_of_root(disks, root);
+}
+
+// Leaves out the roots that no pattern can reach, because each begins with the path of another root.
+std::vector<std::string> describe_unmounted_roots(const TaskRun& run, const storage::RootCalls& calls) {
+  std::vector<std::string> failures;
+  const PathList& roots = calls.get_roots();
+  for (const std::filesystem::path& root : roots) {
+    const auto may_reach_root = [&](const std::string& glob) {
+      const std::size_t root_index = calls.find_root_index(glob);
+      return root_index == roots.size() || storage::is_within_directory(root, roots[root_index]);
+    };
+    if (std::ranges::none_of(run.get_spec().list().globs(), may_reach_root)) continue;
+    try {
+      run.get_context().require_mounted_root(calls, root);
+    } catch (const IoError& error) {
+      failures.emplace_back(error.what());
+    }
+  }
+  return failures;
 }
 
 bool is_readable_file(const storage::RootCalls& calls, const std::string& path) {
@@ -216,6 +239,10 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     result.add_import_root_failures(
         fmt::format("import root {:?} may lack files, because disk {:?} has failed or is not mounted", root.string(),
                     disk->get_directory().string()));
+  }
+  for (std::string& failure : describe_unmounted_roots(run, calls)) {
+    if (record_skip) record_skip();
+    result.add_unmounted_root_failures(std::move(failure));
   }
   run.add_result(result);
 }

@@ -58,7 +58,7 @@ def find_export_error(directories):
         names = sorted(path.name for path in directory.glob("*"))
         if directory not in markers or names != ["_SUCCESS", *markers[directory]["file_names"]]:
             return f"{directory} holds {names}, and its marker is {markers.get(directory)}"
-    summaries = {json.dumps({**marker, "file_names": None}) for marker in markers.values()}
+    summaries = {json.dumps({**marker, "file_names": None, "identity": None}) for marker in markers.values()}
     return None if len(summaries) == 1 else f"the markers differ: {summaries}"
 
 

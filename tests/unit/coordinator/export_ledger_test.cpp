@@ -36,7 +36,8 @@ TEST_F(ExportLedgerTest, AttemptIsUnsuccessfulFromItsPublicationUntilItsSuccess)
   const std::uint64_t first_attempt = load_ledger().begin_attempt(task_);
   EXPECT_THAT(load_ledger().list_changing_export_ids(), testing::IsEmpty());
   load_ledger().begin_publication("job");
-  EXPECT_THAT(load_ledger().list_changing_export_ids(), testing::ElementsAre(kOldExportId, first_attempt));
+  EXPECT_THAT(load_ledger().list_changing_export_ids(),
+              testing::ElementsAre(kOldExportId, first_attempt, get_id_of_copies(first_attempt)));
 
   task_.add_unsuccessful_attempts(first_attempt);
   ExportLedger ledger = load_ledger();

@@ -82,6 +82,8 @@ class FakeJobContext final : public JobContext {
   const std::string& get_job_id() const override { return job_id_; }
   const std::string& get_requested_job_id() const override { return job_id_; }
   std::vector<std::string> list_later_export_job_ids() const override { return {}; }
+  std::set<std::string> list_later_removed_directories() const override { return {}; }
+  bool try_wait_for_input() override { return false; }
   std::string get_succeeded_attempt_id() const override { return ""; }
   const CoordinatorOptions& get_options() const override { return options_; }
   double get_seconds() const override { return seconds; }
