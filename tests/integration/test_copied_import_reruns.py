@@ -7,9 +7,9 @@ import uuid
 
 import pytest
 
-from harness.exports import count_started_tasks, wait_for_tasks
+from harness.exports import count_started_tasks, restart_with_permission_checks, wait_for_tasks
 from harness.mounts import mount_bindfs, requires_fuse
-from harness.program import EXIT_REFUSED
+from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
 
 
@@ -221,6 +221,20 @@ def test_import_of_many_files_is_confirmed_while_a_sort_runs(start_cluster):
     cluster.wait_for_status("sort", lambda status: status["phase"] == "exchange", "the exchange has begun")
     cluster.client_config.write_text('retry_timeout = "10s"\n' + cluster.client_config.read_text())
     cluster.run(*command)
+
+
+@pytest.mark.parametrize("name", ["part-0", "."], ids=["file", "directory"])
+def test_unreadable_correction_fails_a_rerun(start_cluster, name):
+    cluster = start_cluster(nodes=3, disks=1)
+    restart_with_permission_checks(cluster)
+    paths = deliver_files(cluster, "night")
+    command = import_night(cluster)
+    paths[0].write_bytes(make_records(10))
+    (paths[0].parent / name).chmod(0)
+    assert "Permission denied" in cluster.run(*command, expected_exit_code=EXIT_INVALID_INPUT).stderr
+    (paths[0].parent / name).chmod(0o700)
+    cluster.run(*command)
+    assert_same_records(cluster.get_bytes("raw"), read_files(paths))
 
 
 def test_correction_is_noticed_on_a_worker_that_restarts_during_the_rerun(start_cluster):

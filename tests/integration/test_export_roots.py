@@ -1,7 +1,6 @@
 """An export root that is full, unreadable or unmounted, or that loses power, is taken for neither empty nor done."""
 
 import os
-import subprocess
 from contextlib import suppress
 
 import pytest
@@ -15,11 +14,12 @@ from harness.exports import (
     list_exported_files,
     make_exports_importable,
     read_export,
+    restart_with_permission_checks,
     restart_with_roots,
     submit_blocked_export,
     wait_for_tasks,
 )
-from harness.program import BINARY, EXIT_CANCELLED, EXIT_FAILED, EXIT_REFUSED
+from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
 
@@ -66,13 +66,6 @@ def fill_file_system(directory):
     with pytest.raises(OSError, match="No space"):
         for index in range(1000):
             (directory / f"filler-{index}").mkdir()
-
-
-def restart_with_permission_checks(cluster):
-    """Permissions do not stop root, unless it lacks these capabilities."""
-    cluster.stop()
-    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
-    subprocess.run([*prefix, BINARY, "cluster", "start", "--directory", cluster.directory], check=True)
 
 
 def test_old_files_do_not_return_after_a_power_loss_during_a_retry(start_cluster):

@@ -157,6 +157,10 @@ class RootWalker {
       throw InvalidInputError("directory {:?} exceeds max_depth={}", path.string(), kMaxDirectoryDepth);
     }
     const bool is_literal = !pattern.empty() && !has_wildcard(pattern.front());
+    // An IoError would stand for an unusable root, which a repeated import skips.
+    if (path != root_ && io::get_file_system().access(path, is_literal ? X_OK : R_OK | X_OK) != 0 && errno == EACCES) {
+      throw InvalidInputError("cannot list {}: {}", path.string(), describe_errno());
+    }
     // The writer of a directory also writes its subdirectories. Those of a root have unrelated writers.
     if (path != root_ || !is_literal || pattern.size() == 1) storage::reject_unfinished_directory(path);
     if (is_literal) return visit(path / pattern.front(), pattern.subspan(1), depth + 1);

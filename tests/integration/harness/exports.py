@@ -1,9 +1,12 @@
 """Reads exports as docs/datasets.md tells a consumer to."""
 
 import json
+import os
+import subprocess
 from contextlib import suppress
 from pathlib import Path
 
+from harness.program import BINARY
 from harness.records import compute_checksum
 from harness.waiting import wait_until
 
@@ -90,6 +93,13 @@ def restart_with_roots(cluster, list_roots):
         roots = [str(root) for root in list_roots(index)]
         cluster.configure("worker", index, export_roots=roots, import_roots=roots)
     cluster.start()
+
+
+def restart_with_permission_checks(cluster):
+    """Permissions do not stop root, unless it lacks these capabilities."""
+    cluster.stop()
+    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+    subprocess.run([*prefix, BINARY, "cluster", "start", "--directory", cluster.directory], check=True)
 
 
 def make_exports_importable(cluster):
