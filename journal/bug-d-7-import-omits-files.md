@@ -22,6 +22,9 @@ meanwhile, or of one that a duplicate had displaced.
 - A root is suspect if it contains the directory of a failed disk, or shares more leading components with it than with
   any usable one. The import then needs an expected count. After a tester's finds, dangling links in `disks` are
   resolved, and the listing itself checks that the disks below a root exist.
+- A worker stores the mount point of each root on its disks, at its start and in each import and export. A root whose
+  mount point has gone is suspect too, and is no usable export root. A marker file in the root was rejected, because
+  pipesort must not write into an import root.
 - The job commits its file counts, and fails if a restart finds fewer.
 - A name is protected while its worker is live or awaited. The catalog stores the disk IDs, so that a restart with
   another address is still recognized.
@@ -34,10 +37,12 @@ worker that is down.
 ## Cost
 
 One more commit for each import. Another machine can take over a name only after `failure_timeout`. An unmounted file
-system that is near none of the worker's disks still looks empty if its mount point is the root itself.
+system that is near none of the worker's disks still looks empty if its mount point lies below the root, or if the
+worker has never seen it. Mounts below a root were left out, because snapshots and automounts there come and go.
 
 ## Tests
 
 `test_import_completeness.py`: `test_absolute_pattern_enters_a_root_through_a_link_that_a_wildcard_matches`,
 `test_mount_point_of_an_unmounted_disk_is_no_empty_root`, `test_restarted_import_needs_the_files_of_its_first_listing`,
+`test_mount_point_of_a_volume_without_a_disk_is_no_empty_root`,
 `test_second_worker_with_a_name_does_not_displace_the_first_after_a_failover`.

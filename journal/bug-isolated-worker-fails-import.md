@@ -4,8 +4,10 @@
 
 **Symptom.** The import failed after eight attempts, although all other workers could read its files.
 
-**Cause.** Only `sort`, `put` and `generate` evict a holder that reaches no accumulator.
+**Cause.** Only `sort`, `put` and `generate` evicted a holder that reaches no accumulator.
 
-**State.** Open. No fix was tried.
+**Fix.** An import evicts it too, if other workers can read all of the files.
 
-**Tests.** The expected failure `test_shared_import_avoids_an_isolated_worker`.
+**Cost.** The eviction follows the failed attempts to encode.
+
+**Tests.** `test_shared_import_avoids_an_isolated_worker`.

@@ -8,8 +8,8 @@ on a worker with a failed disk, the rerun exited with 0 and kept the old records
 **Cause.** The dataset stored only the latest ctime on each worker, and workers with a failed disk were not asked.
 
 **Fix.** The manifest stores a fingerprint of each file, by disk ID, and every live worker lists the roots that it can
-read. Any other file outdates the import. A withdrawal cannot be told from a cleanup that is half done, so while only
-some files are gone, the rerun keeps the dataset and exits with 3. The files of a dead worker, or of a failed or
+read. Any other file outdates the import. A withdrawal cannot be told from a cleanup that is half done, so the expected
+count decides. Without one, the rerun keeps the dataset and exits with 3 while only some files are gone. The files of a dead worker, or of a failed or
 replaced disk, do not count as gone. Without an expected count, a retry refuses fewer files than it had copied. A worker
 skips a hung root after `io_timeout`.
 
@@ -18,10 +18,16 @@ after 20 s without progress, which hid corrections on the worker's other roots, 
 That timeout is gone. And each mirror counted as a file, so one deleted mirror refused every rerun. A mirrored file is
 gone only with its last copy.
 
-A correction on a worker that is down, or on a hung root, is noticed only by a rerun after its return. Nothing can read
-those files, and a rerun has to work with a machine dead.
+The second version had three more. It exited with 3 in spite of a count, which failed the nightly script after an
+interrupted cleanup. It took a worker that restarted during the check for a dead one. And it took a file or directory
+without read permission for a deleted one, which an independent tester of the clients, a model, found. Such a file is
+compared by its `stat`, and such a directory outdates the import.
+
+A correction on a worker that is down, or on a hung root, is noticed only by a rerun after its return. No fix is
+possible: a worker that dies just after a correction has sent the same messages as one that dies without it, and the
+rerun must exit with 0 in the second case.
 
 **Cost.** 8 bytes in the manifest for each file, or 16 for each mirror. The first rerun beside a hung root can exit with
-5. A rerun after a partial cleanup exits with 3, where it exited with 0.
+5. A rerun without a count after a partial cleanup exits with 3, where it exited with 0.
 
 **Tests.** `test_copied_import_reruns.py`.

@@ -15,6 +15,8 @@ testers, which are models, saw it again.
   once the file is being truncated, and remembers its latest 4,096 commits.
 - `put --parity` uploads two replicas, encodes from the first, and starts the encoding over from the second if the first is
   lost. The publication deletes the other. Uploading lost files again was rejected, because a stream cannot be read twice.
+- An `export` waits in the queue for up to `input_wait_timeout`. A wait in the running job was rejected, because it would
+  exclude other exports, and imports.
 
 The first version crashed a cancelled `put` in the chaos test. A repeated call ran after its `RpcClient` had been destroyed,
 whose destructor assumed that the event loop runs posted functions in order. It counts them instead.
@@ -31,8 +33,7 @@ instead of 10.
 
 **Open.** A stream cannot be read again, so its `put` fails if all targets of an open file restart. Keeping each file in
 memory until it is synced would take up to four times the client's buffers. The second replica is used only for up to [a sixth of the free space](bug-second-replicas-take-parity-space.md).
-The export was not changed: it fails cleanly, and its input is unprotected.
 
 **Tests.** `test_transfers_of_one_copy_outlast_a_broken_connection`, `test_put_with_parity_survives_the_loss_of_a_target`, the
 tests of paused clients in `test_transfers.py`, and `RepeatedWriteTest`.
-`test_export_of_one_copy_waits_for_its_worker_as_a_sort_does` is an expected failure.
+`test_export_of_one_copy_waits_for_its_worker_as_a_sort_does` covers the export.

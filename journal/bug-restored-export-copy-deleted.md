@@ -1,4 +1,4 @@
-# A returning worker deletes a restored copy of an export (open)
+# A returning worker deletes a restored copy of an export
 
 ## Found by
 
@@ -15,9 +15,20 @@ A copy has the marker of its original, and so its export ID and part ID.
 
 ## Fix
 
-None was tried. No job has inspected the stopped worker's directory, so only an identity that was stored at the export,
-and that a copy lacks, could distinguish the two.
+`_SUCCESS` stores a fingerprint of the inode number and birth time of its directory and files, and of the files' mtimes.
+A removal deletes a directory that differs only if its job has inspected that very directory. An import need not wait
+for a removal if the directory has another birth time.
+
+The inode number alone was rejected, because a file system reuses it. So was the ctime, which `chown` and a backup change.
+
+## Cost
+
+One `statx` and about 22 bytes of the marker for each file. `unexport` of a copy needs all workers. An original whose
+files were touched stays on a worker that has missed its removal. An export of 0.4.1 has no stored identity, and counts
+as an original. So do files that `cp -p` has overwritten in place.
 
 ## Tests
 
-`test_export_ownership.py`: `test_returning_worker_keeps_a_restored_copy_in_its_own_root`, an expected failure.
+`test_export_ownership.py`: `test_returning_worker_keeps_a_restored_copy_in_its_own_root`,
+`test_copy_of_the_directory_of_a_down_worker_can_be_imported`,
+`test_copy_of_an_export_is_removed_only_if_all_workers_inspect_it`.
