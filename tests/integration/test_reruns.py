@@ -171,7 +171,8 @@ def test_client_that_attaches_to_a_job_with_an_outdated_input_runs_it_again(star
     job.run("--detach")
     # The put must not wait for the slow disk, or the sort would end first.
     cluster.run("nodes", "drain", "worker-0")
-    cluster.put_bytes("input", CORRECTED_RECORDS[:100], "--replace")
+    cluster.put_bytes("input", CORRECTED_RECORDS[:100], "--replace", "--replicas", 1)
+    cluster.run("nodes", "undrain", "worker-0")
     client = cluster.spawn(*job.arguments, "--retry-failed")
     assert job.job_id in client.process.stderr.readline().decode()
     assert cluster.run_json("status", job.job_id)["state"] == "running"

@@ -136,6 +136,20 @@ def test_sort_waits_for_the_reservation_of_an_upload(start_small_cluster):
     finish_sort(cluster, "output")
 
 
+def test_repair_avoids_a_disk_that_an_upload_has_reserved(start_small_cluster):
+    cluster = start_small_cluster(5)
+    cluster.run("generate", "input", "--records", 300_000)
+    set_free_space(cluster, 200e6)
+    Api(cluster).call("POST", "/v1/jobs", {"job_id": "upload", "put": {"name": "feed", "expected_bytes": 100_000_000}})
+    cluster.wait_for_status("upload", lambda status: status["state"] == "running", "the upload runs")
+    disk = cluster.list_disks(1)[0]
+    resize_disk(disk, shutil.disk_usage(disk).used + 30_000_000)
+    wait_until(lambda: cluster.list_nodes()["worker-1"]["disks"][0]["available_bytes"] < 31e6, "the space is reported")
+    cluster.kill_workers_and_wait(0)
+    cluster.run("repair")
+    assert cluster.list_datasets()["input"]["health"] == "healthy"
+
+
 def test_upload_cannot_take_the_space_for_a_second_loss(start_small_cluster, tmp_path):
     cluster = start_small_cluster(5)
     cluster.run("generate", "history", "--records", 1_000_000, "--parity")

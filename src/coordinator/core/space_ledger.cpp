@@ -151,6 +151,19 @@ DiskIdSet SpaceLedger::find_full_disks(const std::string& job_id, const SpacePla
   return {};
 }
 
+WorkerMap SpaceLedger::subtract_reservations(const std::string& job_id) const {
+  WorkerMap workers = workers_;
+  SpaceRequirement every_disk;
+  for (const auto& [name, worker] : workers_) every_disk[name].assign(worker.disks.size(), 1);
+  for (const auto& [key, file_system] : group_demands(workers_, reservations_, job_id, every_disk)) {
+    for (const DiskDemand& demand : file_system.disks)
+      workers.at(demand.worker->name)
+          .disks[demand.disk_index]
+          .set_available_bytes(file_system.get_available_bytes(demand));
+  }
+  return workers;
+}
+
 double SpaceLedger::get_space_factor(const std::string& job_id, const SpaceRequirement& requirement) const {
   double factor = std::numeric_limits<double>::infinity();
   for (const auto& [key, file_system] : group_demands(workers_, reservations_, job_id, requirement)) {

@@ -41,6 +41,9 @@ class SpaceLedger {
   // empty if all disks have room, and if leaving out disks does not help: the reservation then names the short ones.
   DiskIdSet find_full_disks(const std::string& job_id, const SpacePlanner& plan_space) const;
 
+  // Returns the workers without the available bytes that the jobs other than `job_id` have reserved.
+  WorkerMap subtract_reservations(const std::string& job_id) const;
+
   // Returns the largest factor by which `requirement` could be multiplied and still fit; infinite if it is empty.
   double get_space_factor(const std::string& job_id, const SpaceRequirement& requirement) const;
 

@@ -188,11 +188,13 @@ void DatasetRepair::raise_replica_count() {
 bool DatasetRepair::start_copies() {
   if (copy_count_ == kMaxAttemptCount) return false;
   const WorkerMap& workers = context_.get_workers();
-  CopyPlan plan = has_parity()
-                      ? plan_rebuilds(storage::ParityIndex(manifest_), workers, avoided_workers_, DrainPolicy::kVacate,
-                                      /*generate_write_id=*/{}, avoided_disks_,
-                                      rebuild_check_.list_unproven_files(*manifest_, workers))
-                      : plan_copies(*manifest_, workers, DrainPolicy::kVacate, avoided_workers_, avoided_disks_);
+  const WorkerMap unreserved_workers = context_.get_space_ledger().subtract_reservations(context_.get_job_id());
+  CopyPlan plan =
+      has_parity()
+          ? plan_rebuilds(storage::ParityIndex(manifest_), unreserved_workers, avoided_workers_, DrainPolicy::kVacate,
+                          /*generate_write_id=*/{}, avoided_disks_,
+                          rebuild_check_.list_unproven_files(*manifest_, workers))
+          : plan_copies(*manifest_, unreserved_workers, DrainPolicy::kVacate, avoided_workers_, avoided_disks_);
   if (!plan.space_shortage.empty()) failure_ = plan.space_shortage;
   if (plan.specs.empty()) return false;
   try {

@@ -107,7 +107,8 @@ void PreCommit::start_attempt() {
   if (has_parity()) return rebuild_files();
   copy_failure_.clear();
   CopyPlan plan =
-      plan_copies(result_.manifest, context_.get_workers(), DrainPolicy::kKeep, avoided_workers_, avoided_disks_);
+      plan_copies(result_.manifest, context_.get_space_ledger().subtract_reservations(context_.get_job_id()),
+                  DrainPolicy::kKeep, avoided_workers_, avoided_disks_);
   if (!plan.space_shortage.empty()) throw InsufficientSpaceError("{}", plan.space_shortage);
   if (plan.specs.empty()) return confirm_replicas();
   context_.reserve_space(plan.space);
@@ -119,7 +120,8 @@ void PreCommit::rebuild_files() {
   if (list_files_without_replica(result_.manifest).empty()) return encode_parity();
   if (failed_rebuild_count_ == kMaxFailedRebuildCount) return give_up_rebuilding(failure);
   CopyPlan plan =
-      plan_rebuilds(storage::ParityIndex(borrow_manifest(result_.manifest)), context_.get_workers(), avoided_workers_,
+      plan_rebuilds(storage::ParityIndex(borrow_manifest(result_.manifest)),
+                    context_.get_space_ledger().subtract_reservations(context_.get_job_id()), avoided_workers_,
                     DrainPolicy::kKeep, std::bind_front(&JobContext::generate_id, &context_), avoided_disks_);
   if (!plan.space_shortage.empty()) return give_up_rebuilding(plan.space_shortage);
   if (plan.specs.empty()) return give_up_rebuilding("no worker accepts data");
