@@ -7,15 +7,20 @@ loosened after nine failures.
 
 **Cause.** A scrub stored no progress.
 
-**Fix.** The job's record lists the datasets that it has checked.
+**Fix.** The job's record lists the datasets that it has checked. That alone let the current dataset start over, and the
+earlier workload still failed. Each worker now also remembers, in its `ScrubLog`, the files, parity groups and partitions
+that have passed in the latest scrub. Storing those in the job's record would take 800 kB for 100,000 files.
 
-This is a partial fix. The current dataset still starts over, workers without a memory reserve still run one job at a
-time, and a higher priority still starves a lower one. The earlier workload of `large_sorts` was therefore not restored.
+`large_sorts` has its earlier limit of 120 s, its earlier rate of failovers and its earlier slow disk again. With five
+faults, seeds 0 and 1 both failed before the `ScrubLog`, and both passed once with it. The longest command took 117 s.
 
-That workload was run once with the fix, with corrupt replicas as its first fault. The scrub succeeded after 132 s, in
-spite of five failovers, two preemptions and one interruption. It, a load and two merges exceeded the limit of 120 s.
+**Open.** Its sorts still have no priorities. With them, both seeds fail: one client submits urgent sorts of 15 to 35 s
+with gaps of up to 6 s, on workers without a reserve, so other jobs wait for over 120 s. That is the documented order of
+priorities, and only aging, which would delay urgent jobs, could end it. That was not tried. Jobs without a deadline also
+still queue behind a scrub on such workers, as behind any job.
 
-**Cost.** Eight bytes in the job's record for each dataset.
+**Cost.** Eight bytes in the job's record for each dataset, and about 50 bytes of a worker's memory for each file.
 
-**Tests.** `test_new_leader_continues_a_scrub_after_its_finished_datasets` in test_repair_progress.py.
-`test_new_leader_continues_a_scrub_inside_a_dataset` is an expected failure.
+**Tests.** The three `test_new_leader_continues_*` in test_repair_progress.py. Expected failures:
+`test_job_overtakes_a_scrub_without_a_memory_reserve` without a deadline, and
+`test_large_sorts_with_priorities_starve_no_job`.

@@ -16,13 +16,12 @@ The restore erased the ledger, and the ledger and the tombstones dropped their o
 ## Fix
 
 A restore keeps the cleanups of the jobs that had ended, which is safe because they [name what they
-delete](bug-d-1-deferred-cleanup.md). The ledger drops nothing, and refuses new jobs at 10,000 entries. No tombstone is
-dropped while a known worker is down.
+delete](bug-d-1-deferred-cleanup.md). The ledger drops nothing, and refuses new jobs at 10,000 entries. [No tombstone is
+dropped](bug-k6-dropped-tombstones.md).
 
 ## Cost
 
-The catalog grows while a worker is down. A disk that returns to a live worker is still cleaned only of the last 10,000
-deleted datasets.
+The catalog grows while a worker is down.
 
 ## Tests
 

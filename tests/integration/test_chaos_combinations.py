@@ -1,6 +1,7 @@
 """A history keeps every acknowledged record exactly once while features and lasting faults combine."""
 
 import os
+from dataclasses import replace
 
 import pytest
 from chaos.checker import list_violations
@@ -21,3 +22,11 @@ def test_history_is_exact_under_lasting_faults(tmp_path, combination):
     assert not violations, "\n".join(violations)
     assert set(combination.first_faults) <= {fault.kind for fault in history.faults}
     assert {"merge", "lookup"} <= {operation.command for operation in history.operations if operation.exit_code == 0}
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(FAULT_COUNT <= SHORT_RUN_FAULT_COUNT, reason="only in long runs")
+@pytest.mark.xfail(strict=False, reason="without a memory reserve, a series of urgent sorts starves the other jobs")
+def test_large_sorts_with_priorities_starve_no_job(tmp_path):
+    combination = replace(LONG_RUN_COMBINATIONS[0], is_shared=True)
+    assert not list_violations(record_combination(tmp_path / f"seed-{SEED}", combination, SEED, FAULT_COUNT))

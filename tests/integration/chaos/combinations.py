@@ -98,11 +98,6 @@ LONG_RUN_COMBINATIONS = (
         is_shared=False,
         keys=(("0:10",), ("5:5", "50:1:desc")),
         exchange_routes=("auto", "deferred", "deferred", "direct", "two-hop"),
-        # A job may be queued behind a sort and a scrub, which together take two minutes.
-        client_timeout_seconds=300,
-        # A repair reads the slow disk too, and starts again after a failover. It must end within the hang timeout.
-        max_control_fault_gap_seconds=60,
-        slow_disk_bandwidth="2500kB/s",
         slow_link_bandwidth="1MB/s",
     ),
 )
