@@ -8,11 +8,13 @@
 it. The other two formats have no known magic number at their start.
 
 **Fix.** The chain inside a block is weighed against all offsets that the shift allows. Skippable frames are skipped, a
-tar header is recognized by its checksum, and the legacy format of lz4 by its magic number. Little-endian length
-prefixes are still not recognized.
+tar header is recognized by its checksum, and the legacy format of lz4 by its magic number.
+
+Little-endian length prefixes are recognized too. Applying the same rule to them refused random records of small
+integers, whose constant fields formed a chain. So their words must also be rare at the same offset of the other records.
 
 **Cost.** None that was measured; only the head of a file is read.
 
-**Tests.** The cases `blocked-rdw`, `zstd-after-skippable-frame`, `legacy-lz4` and `v7-tar`, which fail on 0.4.1.
+**Tests.** The cases `blocked-rdw`, `zstd-after-skippable-frame`, `legacy-lz4`, `little-endian-rdw` and `v7-tar`, which fail on 0.4.1.
 `InputValidationTest` and `test_mainframe_records_with_binary_fields_are_accepted` show that random and mainframe
 records pass.

@@ -6,9 +6,11 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <charconv>
 #include <cmath>
 #include <cstring>
+#include <map>
 #include <memory>
 #include <numeric>
 #include <set>
@@ -100,25 +102,15 @@ bool has_tar_checksum(std::string_view head) {
 
 // Returns whether `head` is EBCDIC text with line ends elsewhere than at the ends of the records.
 bool has_misplaced_ebcdic_line_ends(std::string_view head, std::size_t record_size) {
-  constexpr std::size_t kMinLineCount = 12;
   // A packed field can have such a byte too, but only at its own offsets.
   constexpr std::size_t kMinOffsetCount = 8;
-  constexpr unsigned char kBlank = 0x40;
+  const char line_break = find_ebcdic_line_break(head);
+  if (line_break == 0) return false;
   std::set<std::size_t> offsets;
-  std::set<unsigned char> line_ends;
-  std::size_t line_count = 0;
   for (std::size_t index = 0; index < head.size(); ++index) {
-    const auto byte = static_cast<unsigned char>(head[index]);
-    if (byte >= kBlank || byte == '\r') continue;
-    if (byte != 0x15 && byte != 0x25) return false;
-    line_ends.insert(byte);
-    offsets.insert(index % record_size);
-    ++line_count;
+    if (head[index] == line_break) offsets.insert(index % record_size);
   }
-  const std::size_t text_count =
-      std::ranges::count_if(head, [](unsigned char byte) { return byte == kBlank || byte > 0x80; });
-  return line_count >= kMinLineCount && line_ends.size() == 1 && 2 * text_count >= head.size() &&
-         offsets.size() >= (offsets.contains(record_size - 1) ? 2 : kMinOffsetCount);
+  return offsets.size() >= (offsets.contains(record_size - 1) ? 2 : kMinOffsetCount);
 }
 
 struct WideEncoding {
@@ -157,49 +149,73 @@ bool is_wide_text(std::string_view head, const WideEncoding& encoding) {
 constexpr std::size_t kDescriptorSize = 4;
 
 // Returns the length in the record descriptor word at `offset`, or zero if there is none.
-std::size_t read_descriptor_word(std::string_view head, std::size_t offset) {
+std::size_t read_descriptor_word(std::string_view head, std::size_t offset, std::endian order) {
   constexpr std::size_t kMaxLength = 32'760;
   if (head[offset + 2] != 0 || head[offset + 3] != 0) return 0;
-  const std::size_t length =
-      static_cast<unsigned char>(head[offset]) << 8 | static_cast<unsigned char>(head[offset + 1]);
+  std::uint16_t word = 0;
+  std::memcpy(&word, &head[offset], sizeof word);
+  const std::size_t length = order == std::endian::big ? be16toh(word) : le16toh(word);
   return length >= kDescriptorSize && length <= kMaxLength ? length : 0;
+}
+
+// Returns the number of bits by which a descriptor word at `offset` is rare at that offset of the other records.
+double compute_column_evidence(std::string_view head, std::size_t offset, std::size_t record_size, std::endian order) {
+  double offset_count = 0;
+  double word_count = 0;
+  for (offset %= record_size; offset + kDescriptorSize <= head.size(); offset += record_size, ++offset_count) {
+    if (read_descriptor_word(head, offset, order) != 0) ++word_count;
+  }
+  return std::log2(offset_count / word_count);
 }
 
 // Returns whether descriptor words, to whose length `extra_size` is added, lead from each record of `head` to the next.
 // Fixed-size records with small integers are full of such words, so each step counts only as far as they are rare at
 // the other offsets that it could have reached.
-bool has_descriptor_chain(std::string_view head, std::size_t record_size, std::size_t extra_size) {
+bool has_descriptor_chain(std::string_view head, std::size_t record_size, std::size_t extra_size, std::endian order) {
   constexpr std::size_t kMinStepCount = 3;
   constexpr double kMinEvidenceBits = 24;
   std::size_t step_count = 0;
   std::size_t stride = record_size;
+  std::map<std::size_t, int> step_counts_by_column;
   for (std::size_t offset = 0; offset + kDescriptorSize <= head.size(); ++step_count) {
-    const std::size_t length = read_descriptor_word(head, offset);
+    const std::size_t length = read_descriptor_word(head, offset, order);
     if (length == 0) return false;
+    ++step_counts_by_column[offset % record_size];
     stride = std::gcd(stride, length + extra_size);
     offset += length + extra_size;
   }
   if (step_count < kMinStepCount) return false;
+  // Each small little-endian integer is such a word, so constant fields can form a chain.
+  if (order == std::endian::little) {
+    double evidence_bits = 0;
+    for (const auto& [column, count] : step_counts_by_column) {
+      evidence_bits += count * compute_column_evidence(head, column, record_size, order);
+    }
+    if (evidence_bits < kMinEvidenceBits) return false;
+  }
   double offset_count = 0;
   double word_count = 0;
   for (std::size_t offset = 0; offset + kDescriptorSize <= head.size(); offset += stride, ++offset_count) {
-    if (read_descriptor_word(head, offset) != 0) ++word_count;
+    if (read_descriptor_word(head, offset, order) != 0) ++word_count;
   }
   const auto steps = static_cast<double>(step_count);
   return steps * std::log2((offset_count - steps + 1) / (word_count - steps + 1)) >= kMinEvidenceBits;
 }
 
-std::optional<std::string> find_length_prefixes(std::string_view head, std::size_t record_size) {
+std::optional<std::string> find_length_prefixes(std::string_view head, std::size_t record_size, std::endian order) {
   if (head.size() < kDescriptorSize) return std::nullopt;
-  const std::size_t length = read_descriptor_word(head, 0);
+  const std::size_t length = read_descriptor_word(head, 0, order);
   if (length == 0) return std::nullopt;
   // In a blocked file, the first word is the length of a block of records.
   const std::string_view first_block = head.substr(0, length).substr(kDescriptorSize);
   // That word shifts the records, unless it is a field that the second record has too.
-  const bool is_field = record_size + kDescriptorSize <= head.size() && read_descriptor_word(head, record_size) != 0;
+  const bool is_field =
+      record_size + kDescriptorSize <= head.size() && read_descriptor_word(head, record_size, order) != 0;
   const std::size_t block_stride = is_field ? record_size : std::gcd(record_size, kDescriptorSize);
-  if (!has_descriptor_chain(head, record_size, 0) && !has_descriptor_chain(head, record_size, kDescriptorSize) &&
-      !has_descriptor_chain(first_block, block_stride, 0)) {
+  // Only mainframes write blocks.
+  const bool is_blocked = order == std::endian::big && has_descriptor_chain(first_block, block_stride, 0, order);
+  if (!has_descriptor_chain(head, record_size, 0, order) &&
+      !has_descriptor_chain(head, record_size, kDescriptorSize, order) && !is_blocked) {
     return std::nullopt;
   }
   return fmt::format(
@@ -233,7 +249,8 @@ std::optional<std::string> find_foreign_encoding(std::string_view head, std::siz
   if (has_misplaced_ebcdic_line_ends(head, record_size)) {
     return fmt::format("lines of EBCDIC text whose size, with the line end, is not record_size={}", record_size);
   }
-  return find_length_prefixes(head, record_size);
+  if (auto format = find_length_prefixes(head, record_size, std::endian::big)) return format;
+  return find_length_prefixes(head, record_size, std::endian::little);
 }
 
 }  // namespace pipesort::record

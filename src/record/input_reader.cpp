@@ -31,7 +31,7 @@ std::size_t InputReader::read(MutableBytes destination, const std::stop_token& s
 }
 
 void InputReader::open_input(const std::stop_token& stop) {
-  const auto& [path, layout, size, line_terminator, is_text] = inputs_.front().file;
+  const auto& [path, layout, size, line_terminator, inner_breaks] = inputs_.front().file;
   // Without O_NONBLOCK, opening a FIFO would wait for its writer and ignore `stop`.
   descriptor_ =
       path == "-" ? FileDescriptor(dup(STDIN_FILENO)) : io::get_file_system().open(path, O_RDONLY | O_NONBLOCK, 0);

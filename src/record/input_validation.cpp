@@ -22,20 +22,22 @@ std::string_view get_binary_hint(const InputLayout& layout) {
 
 // `text` starts at the record.
 [[noreturn]] void throw_unterminated_record(std::string_view name, const InputLayout& layout,
-                                            std::uint64_t record_index, std::string_view text) {
+                                            std::uint64_t record_index, std::string_view text,
+                                            const InnerBreakRule& inner_breaks) {
   const std::string_view terminator = find_line_terminator(text);
   const bool is_terminated =
       !terminator.empty() && text.size() >= layout.record_size && text[layout.record_size - 1] == terminator.back();
-  throw InvalidRecordError("{}: record {} (record_index={}, offset={}) {} at record_size={} (likely cause: {}){}", name,
-                           record_index + 1, record_index, layout.header_bytes + record_index * layout.record_size,
-                           is_terminated ? "consists of several lines" : "does not end with a line terminator",
-                           layout.record_size, describe_unterminated_line(text, layout.record_size, record_index == 0),
-                           get_binary_hint(layout));
+  throw InvalidRecordError(
+      "{}: record {} (record_index={}, offset={}) {} at record_size={} (likely cause: {}){}", name, record_index + 1,
+      record_index, layout.header_bytes + record_index * layout.record_size,
+      is_terminated ? "consists of several lines" : "does not end with a line terminator", layout.record_size,
+      inner_breaks.is_ebcdic() ? "a line of EBCDIC text with another size"
+                               : describe_unterminated_line(text, layout.record_size, record_index == 0),
+      get_binary_hint(layout));
 }
 
-// A field that is zero in `head` may be binary, and contain a line feed later.
-bool has_only_text_fields(std::string_view head, std::size_t record_size) {
-  return head.find('\0') == std::string_view::npos && is_text_with_lines(head, record_size);
+InnerBreakRule inspect_inner_breaks(const InputLayout& layout, std::string_view head) {
+  return layout.format == pb::binary ? InnerBreakRule() : choose_inner_break_rule(head, layout.record_size);
 }
 
 // Checks the first bytes of an input, and returns its line terminator, or nothing for binary records. `header_start`
@@ -59,10 +61,10 @@ std::string inspect_head(std::string_view name, const InputLayout& layout, std::
   if (terminator.empty()) terminator = head.size() + 2 == layout.record_size ? "\r\n" : "\n";
   const std::string_view whole_records = head.substr(0, round_down(head.size(), layout.record_size));
   const bool has_short_lines = is_text && find_line_size(head).value_or(layout.record_size) < layout.record_size;
-  const bool checks_inner_breaks = has_short_lines || has_only_text_fields(head, layout.record_size);
-  if (const auto index =
-          find_unterminated_record(whole_records, 0, layout.record_size, terminator, checks_inner_breaks)) {
-    throw_unterminated_record(name, layout, *index, head.substr(*index * layout.record_size));
+  const InnerBreakRule inner_breaks =
+      has_short_lines ? InnerBreakRule{terminator.back()} : inspect_inner_breaks(layout, head);
+  if (const auto index = find_unterminated_record(whole_records, 0, layout.record_size, terminator, inner_breaks)) {
+    throw_unterminated_record(name, layout, *index, head.substr(*index * layout.record_size), inner_breaks);
   }
   return std::string(terminator);
 }
@@ -110,9 +112,10 @@ std::string read_records(const InputFile& file, std::uint64_t offset, std::size_
 // `unterminated_index` that lacks its terminator although its predecessor has one.
 std::uint64_t bisect_unterminated_record(const InputFile& file, std::uint64_t unterminated_index) {
   const std::size_t record_size = file.layout.record_size;
+  const char line_break = file.line_terminator.empty() ? file.inner_breaks.line_break : file.line_terminator.back();
   for (std::uint64_t first_index = 0; first_index < unterminated_index;) {
     const std::uint64_t index = std::midpoint(first_index, unterminated_index);
-    if (read_records(file, (index + 1) * record_size - 1, 1).ends_with(file.line_terminator.back())) {
+    if (read_records(file, (index + 1) * record_size - 1, 1).ends_with(line_break)) {
       first_index = index + 1;
     } else {
       unterminated_index = index;
@@ -136,14 +139,15 @@ void InputFile::add_missing_terminator(MutableBytes records, std::uint64_t offse
 }
 
 void InputFile::check_lines(Bytes records, std::uint64_t offset) const {
-  if (line_terminator.empty()) return;
+  if (!has_lines()) return;
   const std::optional<std::uint64_t> found_index = find_unterminated_record(
-      view_as_text(records), offset - layout.header_bytes, layout.record_size, line_terminator, is_text);
+      view_as_text(records), offset - layout.header_bytes, layout.record_size, line_terminator, inner_breaks);
   if (!found_index) return;
   const std::uint64_t index = bisect_unterminated_record(*this, *found_index);
   throw_unterminated_record(
       describe_file(*this), layout, index,
-      read_records(*this, index * layout.record_size, InputStreamChecker::get_head_size(layout.record_size)));
+      read_records(*this, index * layout.record_size, InputStreamChecker::get_head_size(layout.record_size)),
+      inner_breaks);
 }
 
 InputFile inspect_input_file(const std::filesystem::path& path, std::uint64_t size, const InputLayout& layout) {
@@ -159,7 +163,7 @@ InputFile inspect_input_file(const std::filesystem::path& path, std::uint64_t si
   const std::string header_start =
       layout.header_bytes > 0 ? io::read_file_range(path, 0, std::min(layout.header_bytes, kMinHeadSize)) : "";
   file.line_terminator = inspect_head(describe_file(file), layout, header_start, head);
-  file.is_text = !file.line_terminator.empty() && has_only_text_fields(head, layout.record_size);
+  file.inner_breaks = inspect_inner_breaks(layout, head);
   const bool may_have_long_lines = may_start_long_line(layout, head);
   if (!has_partial_record && !may_have_long_lines) return file;
   const std::size_t tail_size = std::min(records_size, kPartialRecordContextSize);
@@ -183,12 +187,14 @@ void InputStreamChecker::check_bytes(Bytes bytes) {
     head_ = text.substr(0, get_head_size(layout_.record_size));
     line_terminator_ = inspect_head(name_, layout_, header_start_, head_);
     // A head that ends within a record is the whole stream, and finish() describes that record.
-    is_text_ = head_.size() % layout_.record_size == 0 && has_only_text_fields(head_, layout_.record_size);
+    if (head_.size() % layout_.record_size == 0) inner_breaks_ = inspect_inner_breaks(layout_, head_);
   }
-  if (!line_terminator_.empty()) {
-    if (const auto index = find_unterminated_record(text, size_, layout_.record_size, line_terminator_, is_text_)) {
+  if (!line_terminator_.empty() || inner_breaks_.line_break != 0) {
+    if (const auto index =
+            find_unterminated_record(text, size_, layout_.record_size, line_terminator_, inner_breaks_)) {
       const std::size_t start = std::max(*index * layout_.record_size, size_) - size_;
-      throw_unterminated_record(name_, layout_, *index, text.substr(start, get_head_size(layout_.record_size)));
+      throw_unterminated_record(name_, layout_, *index, text.substr(start, get_head_size(layout_.record_size)),
+                                inner_breaks_);
     }
   }
   size_ += text.size();
@@ -198,6 +204,10 @@ void InputStreamChecker::check_bytes(Bytes bytes) {
 
 std::string InputStreamChecker::finish() const {
   std::string terminator(find_missing_terminator(name_, layout_, line_terminator_, size_, head_, tail_));
+  if (!terminator.empty() && size_ == head_.size()) {
+    InputStreamChecker(name_, layout_, header_start_)
+        .check_bytes(std::as_bytes(std::span<const char>(head_ + terminator)));
+  }
   if (may_start_long_line(layout_, head_)) refuse_long_lines(name_, layout_, tail_);
   return terminator;
 }

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "proto/dataset.pb.h"
+#include "record/text_lines.h"
 #include "util/buffer.h"
 #include "util/error.h"
 
@@ -35,9 +36,9 @@ struct InputFile {
   std::uint64_t size = 0;
   // Empty unless the records are lines.
   std::string line_terminator;
-  // The lines have no binary fields, so none may contain a line break before its end.
-  bool is_text = false;
+  InnerBreakRule inner_breaks = {};
 
+  bool has_lines() const { return !line_terminator.empty() || inner_breaks.line_break != 0; }
   std::uint64_t get_trailer_offset() const { return size - layout.trailer_bytes; }
   std::uint64_t get_record_count() const;
 
@@ -72,7 +73,7 @@ class InputStreamChecker {
   const InputLayout layout_;
   const std::string header_start_;
   std::string line_terminator_;
-  bool is_text_ = false;
+  InnerBreakRule inner_breaks_;
   std::uint64_t size_ = 0;
   std::string head_;
   std::string tail_;

@@ -29,11 +29,30 @@ std::optional<std::size_t> find_line_size(std::string_view head);
 // Describes the lines of `head`, which have `line_size` bytes, and the option that fits them.
 std::string describe_line_size(std::string_view head, std::size_t line_size);
 
-// Returns the index of the first record whose last byte lies in `bytes` and is not that of `terminator`, or, if
-// `is_text`, that has that byte before its end. `bytes` start `offset` bytes after the start of record 0.
+// Says where a line break before the end of a record shows a line of another size, and is no part of a binary field.
+struct InnerBreakRule {
+  static constexpr std::uint64_t kAllColumns = UINT64_MAX;
+
+  // Zero if there is no such rule. A line break of EBCDIC is also a packed number, so it counts only in a record that
+  // does not end with one.
+  char line_break = 0;
+  // A bit for each 64th of a record.
+  std::uint64_t text_columns = kAllColumns;
+
+  bool is_ebcdic() const { return line_break != 0 && line_break != '\n' && line_break != '\r'; }
+};
+
+// Returns the rule for the records that follow `head`.
+InnerBreakRule choose_inner_break_rule(std::string_view head, std::size_t record_size);
+
+// Returns the line break of `head` if it has many lines of EBCDIC text, and otherwise zero.
+char find_ebcdic_line_break(std::string_view head);
+
+// Returns the index of the first record whose last byte lies in `bytes` and is not that of a nonempty `terminator`, or
+// that violates `inner_breaks`. `bytes` start `offset` bytes after the start of record 0.
 std::optional<std::uint64_t> find_unterminated_record(std::string_view bytes, std::uint64_t offset,
                                                       std::size_t record_size, std::string_view terminator,
-                                                      bool is_text = false);
+                                                      const InnerBreakRule& inner_breaks = {});
 
 // Returns the likely reason for which a record lacks its terminator. `text` starts at that record.
 std::string describe_unterminated_line(std::string_view text, std::size_t record_size, bool is_first_record);

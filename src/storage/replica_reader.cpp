@@ -31,7 +31,7 @@ record::InputFile describe_lines(const pb::ImportedFile& imported, std::size_t r
           {record_size, lines.header_bytes(), lines.trailer_bytes()},
           imported.size(),
           lines.terminator(),
-          lines.is_text()};
+          {static_cast<char>(lines.inner_break()), lines.text_columns()}};
 }
 
 }  // namespace

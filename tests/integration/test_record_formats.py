@@ -38,8 +38,12 @@ def replace_lines(lines, replacements):
     return b"".join(replacements.get(index, line) for index, line in enumerate(lines))
 
 
-def add_length_prefix(record):
-    return struct.pack(">HH", len(record) + 4, 0) + record
+def add_length_prefix(record, layout=">HH"):
+    return struct.pack(layout, len(record) + 4, 0) + record
+
+
+def encode_ebcdic(text):
+    return text.decode().replace("\n", "\x85").encode("cp037")
 
 
 def make_v7_archive():
@@ -54,6 +58,7 @@ TEXT = b"".join(LINES)
 LONG_LINE = b"x" * 100 + b"\n"
 SHORT_LINE = b"x" * 98 + b"\n"
 ZERO_LINES = [line[:10] + bytes(4) + line[14:] for line in LINES]
+FILLER_LINES = [line[:95] + bytes(4) + b"\n" for line in LINES]
 HALF_LINE = b"x" * 49 + b"\n"
 MULTI_BYTE_LINE = ("é" + "x" * 98 + "\n").encode()
 # By name: the data, and what the error must say.
@@ -85,7 +90,14 @@ BAD_FILES = {
     "low-values-and-short-line": (replace_lines(ZERO_LINES, {20: SHORT_LINE, 700: LONG_LINE}), ["record_index=20,"]),
     "utf-16-with-null": (replace_lines(LINES, {5: b"\0" + LINES[5][1:]}).decode().encode("utf-16-le"), ["UTF-16LE"]),
     "very-long-lines": (b"".join(make_lines(5, 20_000)), ["longer than record_size=100"]),
-    "ebcdic-lines": (b"".join(make_lines(100, 101)).decode().replace("\n", "\x85").encode("cp037"), ["EBCDIC"]),
+    "ebcdic-lines": (encode_ebcdic(b"".join(make_lines(100, 101))), ["EBCDIC"]),
+    "few-latin-1-lines": ("Müller\n".rjust(80).encode("latin-1") * 10, ["--record-size 80"]),
+    "long-latin-1-lines": ("Müller\n".rjust(1502).encode("latin-1") * 50, ["--record-size 1502"]),
+    "late-ebcdic-lines": (encode_ebcdic(TEXT + SHORT_LINE + LONG_LINE), ["record_index=1000,", "EBCDIC"]),
+    "low-values-and-two-lines": (replace_lines(ZERO_LINES, {500: 2 * HALF_LINE}), ["record_index=500,", "50 bytes"]),
+    "filler-and-two-lines": (replace_lines(FILLER_LINES, {20: 2 * HALF_LINE}), ["record_index=20,", "50 bytes"]),
+    "filler-and-long-line": (replace_lines(FILLER_LINES, {500: LONG_LINE, 700: SHORT_LINE}), ["line terminator"]),
+    "little-endian-rdw": (b"".join(add_length_prefix(b"x" * size, "<HH") for size in [50, 120, 118] * 30), ["RDW"]),
     "blocked-rdw": (add_length_prefix(add_length_prefix(b"\xf1" * 96) * 279) * 25, ["RDW"]),
     "zstd-after-skippable-frame": (
         pad_to_records(struct.pack("<III", 0x184D2A50, 4, 9) + b"\x28\xb5\x2f\xfd\x00\x58\x01\x00\x00"),
@@ -171,13 +183,39 @@ def test_field_that_is_zero_at_first_may_contain_a_line_feed_later(cluster, inde
         assert_sorted(cluster, command, data, data, 100)
 
 
-@pytest.mark.xfail(strict=True, reason="beside low-values, a line feed could be a part of a binary field")
 @pytest.mark.parametrize("line, last_lines", [
     (ZERO_LINES[0], 2 * HALF_LINE),
-    (b"x" * 95 + bytes(4) + b"\n", SHORT_LINE + LONG_LINE),
+    pytest.param(
+        b"x" * 95 + bytes(4) + b"\n",
+        SHORT_LINE + LONG_LINE,
+        marks=pytest.mark.xfail(strict=True, reason="the same bytes are valid records that end with a binary field"),
+    ),
 ], ids=["two-lines-in-a-record", "filler-at-line-ends"])
 def test_wrong_line_among_lines_with_low_values_is_refused(cluster, line, last_lines):
     assert_refused(cluster, "sort-file", 500 * line + last_lines, ["record_index=500,"])
+
+
+@pytest.mark.parametrize("line, offset, size", [
+    (ZERO_LINES[0], 10, 4),
+    (LINES[0][:20] + struct.pack(">d", 2.0**30).replace(b"\xd0", b"A") + LINES[0][28:], 20, 8),
+    (LINES[0][:96] + struct.pack(">I", 10), 96, 4),
+    (encode_ebcdic(LINES[0]), 40, 8),
+    (encode_ebcdic(LINES[0]), 99, 1),
+], ids=["zero", "partly-zero", "final-integer-10", "ebcdic", "final-ebcdic-byte"])
+def test_field_that_is_constant_at_first_may_have_any_bytes_later(cluster, line, offset, size):
+    generator = random.Random(1)
+    data = 200 * line + b"".join(line[:offset] + generator.randbytes(size) + line[offset + size:] for _ in range(5000))
+    for command in COMMANDS:
+        assert_sorted(cluster, command, data, data, 100)
+
+
+def test_records_of_small_little_endian_integers_are_accepted(cluster):
+    generator = random.Random(1)
+    for _ in range(100):
+        layout = "<" + "".join(generator.choices("HIQ", k=generator.randint(5, 12)))
+        ranges = [generator.choice([[0], [4], [8], [100], range(9), range(4, 200), range(2**16)]) for _ in layout[1:]]
+        data = b"".join(struct.pack(layout, *map(generator.choice, ranges)) for _ in range(generator.choice([3, 900])))
+        assert_sorted(cluster, "sort-file", data, data, struct.calcsize(layout))
 
 
 def test_mainframe_records_with_binary_fields_are_accepted(cluster):
@@ -192,6 +230,11 @@ def test_mainframe_records_with_binary_fields_are_accepted(cluster):
             record = prefix + f"{generator.randrange(10**16):016}".encode("cp037") + bytes.fromhex("".join(packed))
             data += record.ljust(100 - len(suffix), b"\x40") + suffix
         assert_sorted(cluster, "sort-file", data, data, 100)
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_unterminated_last_record_of_two_lines_is_refused(cluster, command):
+    assert_refused(cluster, command, (TEXT[:2000] + 2 * HALF_LINE)[:-1], ["record_index=20,"])
 
 
 def test_each_file_is_checked(cluster):

@@ -125,10 +125,11 @@ pb::ListedFile inspect_match(const std::string& path, const pb::Replica& replica
   if (path != replica.imported().path()) listed.set_matched_path(path);
   const record::InputFile file = record::inspect_input_file(path, replica.imported().size(), layout);
   listed.set_record_count(file.get_record_count());
-  if (!file.line_terminator.empty()) {
+  if (file.has_lines()) {
     pb::LineLayout& lines = *listed.mutable_file()->mutable_lines();
     lines.set_terminator(file.line_terminator);
-    lines.set_is_text(file.is_text);
+    lines.set_inner_break(file.inner_breaks.line_break);
+    lines.set_text_columns(file.inner_breaks.text_columns);
     lines.set_header_bytes(layout.header_bytes);
     lines.set_trailer_bytes(layout.trailer_bytes);
   }
