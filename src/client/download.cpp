@@ -14,7 +14,6 @@
 #include "client/reorder_buffer.h"
 #include "client/transfer.h"
 #include "io/file.h"
-#include "record/listed_checksum.h"
 #include "storage/files/manifest_layout.h"
 #include "storage/partition/partition_reader.h"
 #include "storage/piece_read.h"
@@ -64,7 +63,6 @@ class Downloader {
     if (!ranges_.empty()) output_.is_seekable() ? download_to_file(stop) : download_to_stream(stop);
     const pb::DatasetHeader& header = manifest_.header();
     const bool is_whole = !options.partition_index && !options.key_lines && options.query == KeyQuery();
-    if (is_whole) record::check_listed_checksum(header, transfer_.get_tally());
     if (is_whole && header.has_checksum()) {
       verify_checksum("dataset " + header.name(), transfer_.get_tally(), header.tally());
     }

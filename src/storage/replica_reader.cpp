@@ -102,6 +102,18 @@ struct ReplicaReader::Source : std::enable_shared_from_this<Source> {
     return *checksums;
   }
 
+  // `bytes` are whole blocks of an imported file with a content_fingerprint.
+  void verify_imported_blocks(std::uint64_t offset, Bytes bytes, const std::stop_token& stop) {
+    MutexLock lock(mutex);
+    if (!tmpfs_checksums) {
+      tmpfs_checksums =
+          run_unlocked(lock, [&] { return store.get_tmpfs_checksums().load_checksums(replica.imported(), stop); });
+    }
+    const std::shared_ptr<const BlockHashes> expected = tmpfs_checksums;
+    lock.unlock();
+    verify_block_hashes(replica.imported(), *expected, offset, bytes);
+  }
+
   FileStore& store;
   const DataFileInfo info;
   pb::Replica replica;
@@ -115,6 +127,7 @@ struct ReplicaReader::Source : std::enable_shared_from_this<Source> {
   std::optional<io::DiskFuture> checksum_read GUARDED_BY(mutex);
   std::shared_ptr<Buffer> checksum_buffer GUARDED_BY(mutex);
   std::optional<pb::ChecksumFile> checksums GUARDED_BY(mutex);
+  std::shared_ptr<const BlockHashes> tmpfs_checksums GUARDED_BY(mutex);
 };
 
 struct PendingRead::State {
@@ -152,6 +165,10 @@ struct PendingRead::State {
   }
 
   void check_transfer(std::size_t transferred_size, const std::stop_token& stop) {
+    if (is_on_tmpfs) {
+      const std::size_t size = std::min(read_size, subtract_saturating(source->replica.imported().size(), read_offset));
+      source->verify_imported_blocks(read_offset, {buffer->data(), std::min(size, transferred_size)}, stop);
+    }
     if (lines && read_offset + transferred_size >= lines->get_trailer_offset()) {
       lines->add_missing_terminator({buffer->data(), read_size}, read_offset);
       transferred_size = read_size;
@@ -177,6 +194,8 @@ struct PendingRead::State {
   std::shared_ptr<io::File> file;
   std::shared_ptr<Buffer> buffer;
   bool has_checksums = false;
+  // False for a sample.
+  bool is_on_tmpfs = false;
   // Present for an imported file of lines.
   std::optional<record::InputFile> lines;
   // Set by wait_for_transfer(), and owned by `source`.
@@ -335,9 +354,14 @@ PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record
     state->lines = describe_lines(source_->replica.imported(), info.record_size);
   const std::uint64_t start = source_->replica.imported().offset() + first_record * info.record_size;
   const std::uint64_t end = start + record_count * info.record_size;
-  state->read_offset = round_down(start, state->has_checksums ? kChecksumBlockSize : kIoAlignment);
-  state->read_size = (state->has_checksums ? std::min(round_up(end, kChecksumBlockSize), source_->get_size()) : end) -
-                     state->read_offset;
+  state->is_on_tmpfs = mode != ReadMode::kSample && source_->replica.imported().has_content_fingerprint();
+  const bool needs_whole_blocks = state->has_checksums || state->is_on_tmpfs;
+  // An imported file may end before its last line terminator.
+  const std::uint64_t max_end =
+      state->is_on_tmpfs ? std::max(end, source_->replica.imported().size()) : source_->get_size();
+  state->read_offset = round_down(start, needs_whole_blocks ? kChecksumBlockSize : kIoAlignment);
+  state->read_size =
+      (needs_whole_blocks ? std::min(round_up(end, kChecksumBlockSize), max_end) : end) - state->read_offset;
   if (round_up(state->read_size, kIoAlignment) > buffer.capacity()) {
     throw InvalidInputError("a read of size={} exceeds the buffer's capacity={}", state->read_size, buffer.capacity());
   }

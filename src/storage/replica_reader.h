@@ -18,7 +18,7 @@ constexpr std::size_t get_read_capacity(std::size_t size) {
 constexpr std::size_t get_sample_read_capacity(std::size_t size) { return round_up(size, kIoAlignment) + kIoAlignment; }
 
 enum class ReadMode : std::uint8_t {
-  // Queued in order. Extended to whole checksum blocks if the replica is managed.
+  // Queued in order. Extended to whole checksum blocks if the replica is managed or on a tmpfs.
   kVerified,
   // The same, but before the disk's other requests.
   kVerifiedUrgent,
@@ -52,7 +52,7 @@ class PendingRead {
   // Returns whether the disk has finished within `timeout`, or the read needs no disk. Throws CancelledError.
   bool wait_for(Seconds timeout, const std::stop_token& stop) const;
 
-  // The first half of wait(): all but the verification of checksums and lines.
+  // The first half of wait(): all but the verification of a managed file's checksums, and of lines.
   void wait_for_disk(const std::stop_token& stop) const;
 
   // The second half, for a caller that reads all records: passes them to `visit` in order, each piece directly after

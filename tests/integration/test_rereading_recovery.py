@@ -120,13 +120,15 @@ def test_replica_that_is_corrupted_after_its_first_read_is_not_used(cluster):
 
 def test_imported_file_that_changes_with_the_same_timestamps_after_its_first_read_fails_the_job(cluster):
     old_part, new_part = (make_records(len(RECORDS) // 100 // WORKER_COUNT, seed=seed) for seed in range(2))
+    # A file that is larger than its tmpfs has no block checksums, which would show the change first.
+    trailer_size = 2**50
     with ExitStack() as stack:
         mappings = [
-            stack.enter_context(create_mapped_file(disk / "import" / "part", old_part))
+            stack.enter_context(create_mapped_file(disk / "import" / "part", old_part, trailer_size))
             for index in range(WORKER_COUNT)
             for disk in cluster.list_disks(index)
         ]
-        cluster.run("import", "input", "--glob", "part")
+        cluster.run("import", "input", "--glob", "part", "--trailer-bytes", trailer_size)
         cluster.throttle_workers(SLOW_BANDWIDTH)
         cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--exchange", "deferred", "--detach")
         cluster.wait_for_status(JOB_ID, lambda status: status["phase"] == "merge", "the first pass has ended")

@@ -82,7 +82,6 @@ def test_whole_reads_of_a_tmpfs_file_succeed_only_with_the_imported_records(star
     assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS[:10_000]))
 
 
-@pytest.mark.xfail(strict=True, reason="a job has one checksum for the dataset, but only files on a tmpfs are tallied")
 def test_changed_tmpfs_file_beside_a_file_on_a_disk_fails_the_sort(start_cluster, tmp_path):
     if subprocess.check_output(["stat", "--file-system", "--format=%T", tmp_path]) == b"tmpfs\n":
         pytest.skip("needs a temporary directory on a disk")
@@ -94,3 +93,40 @@ def test_changed_tmpfs_file_beside_a_file_on_a_disk_fails_the_sort(start_cluster
         cluster.run("import", "input", "--glob", "part")
         mapping[5000] ^= 1
     cluster.run("sort", "input", "output", expected_exit_code=EXIT_FAILED)
+
+
+@pytest.mark.parametrize("restarts_worker", [False, True])
+def test_partial_read_of_a_tmpfs_file_returns_only_the_imported_records(start_cluster, restarts_worker):
+    cluster = start_cluster(nodes=2, disks=1)
+    cluster.write_import_file(1, 0, "part", RECORDS[:100])
+    with create_mapped_file(cluster.list_disks(0)[0] / "import" / "part", 2 * RECORDS) as mapping:
+        cluster.run("import", "input", "--glob", "part")
+        mapping[-1] ^= 1
+        if restarts_worker:
+            cluster.restart("worker", 0)
+        arguments = ["get", "input", "-", "--partition", 0]
+        download = cluster.run(*arguments, expected_exit_code=EXIT_FAILED)
+        assert "has changed" in download.stderr and (2 * RECORDS).startswith(download.stdout)
+        mapping[-1] ^= 1
+    assert_same_records(cluster.run(*arguments).stdout, 2 * RECORDS)
+
+
+def test_replica_replaces_a_changed_tmpfs_file(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1)
+    with create_mapped_file(cluster.list_disks(0)[0] / "import" / "part", RECORDS) as mapping:
+        cluster.run("import", "input", "--glob", "part", "--replicas", 2)
+        mapping[5000] ^= 1
+    assert_same_records(cluster.get_bytes("input"), RECORDS)
+    cluster.run("sort", "input", "output")
+    assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
+
+
+@pytest.mark.parametrize("options", [[], ["--parity"]])
+def test_repeated_import_notices_a_write_through_a_mapping(start_cluster, options):
+    cluster = start_cluster(nodes=3, disks=1)
+    arguments = ["import", "input", "--glob", "part", "--job-id", "nightly", "--retry-failed", "--replace", *options]
+    with create_mapped_file(cluster.list_disks(0)[0] / "import" / "part", RECORDS) as mapping:
+        cluster.run(*arguments)
+        mapping[5000] ^= 1
+        cluster.run(*arguments)
+        assert_same_records(cluster.get_bytes("input"), mapping[:])

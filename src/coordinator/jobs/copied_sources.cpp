@@ -19,7 +19,8 @@ std::uint64_t compute_file_fingerprint(const pb::ImportRequest& request, const s
   const pb::ImportedFile& file = listed.file();
   const bool is_shared = request.mode() == pb::ImportRequest::shared;
   return compute_fingerprint(fmt::format("{:?} {:?} {} {} {} {}", is_shared ? "" : worker, listed.matched_path(),
-                                         is_shared ? 0 : file.inode(), file.size(), file.mtime_ns(), file.ctime_ns()));
+                                         is_shared ? 0 : file.inode(), file.size(), file.mtime_ns(), file.ctime_ns()),
+                             is_shared ? 0 : file.content_fingerprint());
 }
 
 void append_fingerprint(std::uint64_t fingerprint, std::string& bytes) {

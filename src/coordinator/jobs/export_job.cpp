@@ -4,7 +4,6 @@
 #include "coordinator/jobs/sections.h"
 #include "coordinator/tasks/retry_budget.h"
 #include "coordinator/tasks/worker_selection.h"
-#include "record/listed_checksum.h"
 #include "record/tally.h"
 
 namespace pipesort::coordinator {
@@ -134,7 +133,6 @@ class ExportJob final : public Job {
     const pb::DatasetHeader& header = dataset_->header();
     compare_tallies("the export", tally, "dataset " + header.name(), record::Tally::from_message(header.tally()),
                     header.has_checksum());
-    record::check_listed_checksum(header, tally);
     pb::ExportMarker& marker = *task_.mutable_marker();
     marker.set_dataset(header.name());
     marker.set_record_size(header.record_size());

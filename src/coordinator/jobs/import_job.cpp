@@ -74,7 +74,6 @@ class ImportJob final : public Job {
     TaskSpecs specs = plan_import_listing(request_, context_.get_workers());
     for (auto& [worker, spec] : specs) {
       *spec.mutable_list()->mutable_path_prefixes() = context_.get_path_prefixes();
-      spec.mutable_list()->set_tallies_tmpfs_files(!is_shared() || worker == specs.begin()->first);
     }
     changing_export_ids_ = context_.list_changing_export_ids();
     removed_part_ids_ = context_.list_removed_part_ids();
@@ -129,7 +128,6 @@ class ImportJob final : public Job {
     manifest_ = lay_out_import(request_, sources_, listings.size(), context_.get_workers(),
                                [this] { return context_.generate_id(); });
     record_sources(outcomes);
-    record_listed_checksum();
     record_count_ = manifest_.header().tally().record_count();
     context_.add_event("files_listed", fmt::format("file_count={} record_count={}", sources_.size(), record_count_));
     if (request_.mode() != pb::ImportRequest::mirrored) return start_commit();
@@ -157,15 +155,6 @@ class ImportJob final : public Job {
       (*manifest_.mutable_header()->mutable_source_fingerprints())[worker] =
           compute_listing_fingerprint(outcome.report.dataset_result());
     }
-  }
-
-  void record_listed_checksum() {
-    record::Tally tally;
-    for (const ImportSource& source : sources_) tally += source.tally;
-    pb::DatasetHeader& header = *manifest_.mutable_header();
-    if (tally.record_count != header.tally().record_count()) return;
-    *header.mutable_tally() = tally.to_message();
-    header.set_has_listed_checksum(true);
   }
 
   void start_commit() {

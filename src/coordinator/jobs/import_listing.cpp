@@ -38,6 +38,17 @@ void require_mounted_roots(const std::string& worker, const google::protobuf::Re
               attribute_error(worker, failures[0]));
 }
 
+std::uint64_t compute_metadata_fingerprint(const pb::DatasetTaskResult& result) {
+  std::uint64_t fingerprint = 0;
+  for (const pb::ListedFile& listed : result.listed_files()) {
+    const pb::ImportedFile& file = listed.file();
+    fingerprint = compute_fingerprint(fmt::format("{:?} {} {} {} {}", listed.matched_path(), file.inode(), file.size(),
+                                                  file.mtime_ns(), file.ctime_ns()),
+                                      fingerprint);
+  }
+  return fingerprint;
+}
+
 }  // namespace
 
 TaskSpecs plan_import_listing(const pb::ImportRequest& request, const WorkerMap& workers) {
@@ -79,14 +90,17 @@ void require_complete_roots(const pb::ImportRequest& request, const WorkerMap& w
 }
 
 std::uint64_t compute_listing_fingerprint(const pb::DatasetTaskResult& result) {
-  std::uint64_t fingerprint = 0;
+  std::uint64_t fingerprint = compute_metadata_fingerprint(result);
   for (const pb::ListedFile& listed : result.listed_files()) {
-    const pb::ImportedFile& file = listed.file();
-    fingerprint = compute_fingerprint(fmt::format("{:?} {} {} {} {}", listed.matched_path(), file.inode(), file.size(),
-                                                  file.mtime_ns(), file.ctime_ns()),
-                                      fingerprint);
+    if (!listed.file().has_content_fingerprint()) continue;
+    fingerprint = compute_fingerprint(std::to_string(listed.file().content_fingerprint()), fingerprint);
   }
   return fingerprint;
+}
+
+bool has_listing_fingerprint(const pb::DatasetTaskResult& result, std::uint64_t fingerprint) {
+  // Release 0.4.1 and earlier ones left out the content of files on a tmpfs.
+  return fingerprint == compute_listing_fingerprint(result) || fingerprint == compute_metadata_fingerprint(result);
 }
 
 }  // namespace pipesort::coordinator

@@ -21,5 +21,7 @@ void require_complete_roots(const pb::ImportRequest& request, const WorkerMap& w
 
 // Returns a value that changes if a file of the list task's result is added, removed or written. It is 0 for no files.
 std::uint64_t compute_listing_fingerprint(const pb::DatasetTaskResult& result);
+// `fingerprint` is a stored result of that function.
+bool has_listing_fingerprint(const pb::DatasetTaskResult& result, std::uint64_t fingerprint);
 
 }  // namespace pipesort::coordinator

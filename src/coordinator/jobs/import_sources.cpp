@@ -57,10 +57,7 @@ std::vector<ImportSource> resolve_local_sources(const ImportListings& listings) 
   std::vector<ImportSource> sources;
   for (const auto& [worker, files] : listings) {
     for (const pb::ListedFile& listed : files) {
-      sources.push_back({listed.record_count(),
-                         {make_holder(worker, listed)},
-                         listed.glob_index(),
-                         record::Tally::from_message(listed.tally())});
+      sources.push_back({listed.record_count(), {make_holder(worker, listed)}, listed.glob_index()});
     }
   }
   return sources;
@@ -81,7 +78,6 @@ void add_equivalent_holder(ImportSource& source, const std::string& worker, cons
   }
   source.record_count = listed.record_count();
   source.glob_index = listed.glob_index();
-  if (source.tally.record_count == 0) source.tally = record::Tally::from_message(listed.tally());
   source.holders.push_back(make_holder(worker, listed));
 }
 

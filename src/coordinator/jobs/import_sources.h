@@ -7,7 +7,6 @@
 #include "coordinator/health/cluster_view.h"
 #include "proto/api.pb.h"
 #include "proto/dataset_tasks.pb.h"
-#include "record/tally.h"
 #include "util/natural_order.h"
 
 namespace pipesort::coordinator {
@@ -22,8 +21,6 @@ struct ImportSource {
   std::vector<pb::Replica> holders;
   // Of the pattern that matched it.
   std::uint32_t glob_index = 0;
-  // From the first holder that has read the file while listing it. Otherwise it has no records.
-  record::Tally tally = {};
 };
 
 // Returns the input files in input order, empty ones included. Throws InvalidInputError if the listings contradict

@@ -6,7 +6,6 @@
 #include "coordinator/jobs/import_layout.h"
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/worker_selection.h"
-#include "record/listed_checksum.h"
 #include "storage/copied_files.h"
 
 namespace pipesort::coordinator {
@@ -238,7 +237,6 @@ void Ingest::continue_copies() {
 void Ingest::commit() {
   header_.set_has_checksum(true);
   pb::Manifest manifest = make_manifest();
-  record::check_listed_checksum(header_, record::Tally::from_message(manifest.header().tally()));
   header_ = manifest.header();
   if (std::ranges::all_of(sources_, [](const ImportSource& source) { return source.holders.size() > 1; })) {
     pre_commit_.enable_eviction(isolated_workers_, isolated_workers_);

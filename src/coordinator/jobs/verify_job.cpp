@@ -6,7 +6,6 @@
 
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/dataset_scan.h"
-#include "record/listed_checksum.h"
 #include "util/request_lists.h"
 
 namespace pipesort::coordinator {
@@ -88,7 +87,6 @@ class VerifyJob final : public Job {
     }
     compare_tallies(subject_, add_tallies(summaries), "its manifest", record::Tally::from_message(header.tally()),
                     header.has_checksum());
-    record::check_listed_checksum(header, add_tallies(summaries));
   }
 
   void compare_with_inputs() {

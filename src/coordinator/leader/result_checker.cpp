@@ -66,7 +66,7 @@ Reason check_import(const pb::ImportRequest& request, const pb::DatasetHeader& o
   for (const auto& [worker, outcome] : outcomes) {
     if (is_shared && !output.source_fingerprints().contains(worker)) continue;
     if (outcome.has_succeeded()) {
-      if (compute_listing_fingerprint(outcome.report.dataset_result()) != get_source_fingerprint(output, worker)) {
+      if (!has_listing_fingerprint(outcome.report.dataset_result(), get_source_fingerprint(output, worker))) {
         return fmt::format("its input files have changed on worker {}", worker);
       }
       has_confirmation = true;

@@ -1,7 +1,6 @@
 #include "coordinator/sort/sort_proof.h"
 
 #include "coordinator/sort/unique_keys.h"
-#include "record/listed_checksum.h"
 #include "record/order_checker.h"
 #include "sort/partition/key_range.h"
 
@@ -89,7 +88,6 @@ void check_scanned_inputs(std::span<const SortInput> inputs, std::span<const pb:
     stored_tally.record_count = header.tally().record_count();
     if (header.has_checksum()) stored_tally.checksum = record::Tally::from_message(header.tally()).checksum;
     check_same_tally("the scanned input " + header.name(), tallies[index], "the input's manifest", stored_tally);
-    record::check_listed_checksum(header, tallies[index]);
   }
 }
 

@@ -49,6 +49,12 @@ void verify_identity(const io::File& file, const pb::ImportedFile& imported) {
       imported.mtime_ns(), ctime_ns, imported.inode());
 }
 
+std::shared_ptr<io::File> open_imported_file(const pb::ImportedFile& imported, const std::vector<fs::path>& roots) {
+  std::shared_ptr<io::File> file = io::File::open_for_reading(resolve_import_path(imported.path(), roots));
+  verify_identity(*file, imported);
+  return file;
+}
+
 bool is_within_directory(const fs::path& path, const fs::path& directory) {
   return (path / "").native().starts_with((directory / "").native());
 }
@@ -192,8 +198,7 @@ void FileStore::start_opening(const DataFileInfo& file, const pb::Replica& repli
   const std::shared_ptr<io::CallQueue>& calls = import_calls_.get_queue(path);
   auto open_file = [calls, roots = import_calls_.share_roots(), imported = replica.imported(),
                     result = std::move(result)] {
-    result->data = calls->adopt_file(io::File::open_for_reading(resolve_import_path(imported.path(), *roots)));
-    verify_identity(*result->data, imported);
+    result->data = calls->adopt_file(open_imported_file(imported, *roots));
   };
   calls->submit({.path = path}, std::move(open_file), std::move(callback));
 }

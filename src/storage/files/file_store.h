@@ -13,11 +13,16 @@
 #include "storage/files/root_calls.h"
 #include "storage/files/scrub_log.h"
 #include "storage/files/storage_context.h"
+#include "storage/files/tmpfs_checksums.h"
 
 namespace pipesort::storage {
 
 // Throws IoError unless `file` has the size, mtime, ctime and inode that it had at the import.
 void verify_identity(const io::File& file, const pb::ImportedFile& imported);
+
+// Blocks. Throws InvalidInputError if the file is not below one of `roots`, and IoError, also as verify_identity().
+std::shared_ptr<io::File> open_imported_file(const pb::ImportedFile& imported,
+                                             const std::vector<std::filesystem::path>& roots);
 
 // Returns whether `path` is `directory` or lies below it. Both must be absolute, with symbolic links resolved.
 bool is_within_directory(const std::filesystem::path& path, const std::filesystem::path& directory);
@@ -33,6 +38,7 @@ class FileStore {
   const std::string& get_worker_name() const { return worker_name_; }
   io::DiskSet& get_disks() const { return disks_; }
   const RootCalls& get_import_calls() const { return import_calls_; }
+  TmpfsChecksums& get_tmpfs_checksums() { return tmpfs_checksums_; }
   ReadObservers& get_read_observers() { return read_observers_; }
   ScrubLog& get_scrub_log() { return scrub_log_; }
 
@@ -88,6 +94,7 @@ class FileStore {
   const std::string worker_name_;
   io::DiskSet& disks_;
   const RootCalls import_calls_;
+  TmpfsChecksums tmpfs_checksums_{import_calls_};
   std::vector<std::unique_ptr<ManagedDirectory>> directories_;
   ReadObservers read_observers_;
   ScrubLog scrub_log_;

@@ -13,7 +13,6 @@
 #include "worker/tasks/root_disks.h"
 #include "worker/tasks/root_paths.h"
 #include "worker/tasks/task_run.h"
-#include "worker/tasks/tmpfs_tally.h"
 
 namespace pipesort::worker {
 namespace {
@@ -153,14 +152,10 @@ pb::ListedFile describe_match(const TaskRun& run, const GlobMatch& match, const 
   return listed;
 }
 
-void add_tmpfs_tally(TaskRun& run, const std::string& path, const record::InputLayout& layout,
-                     const std::function<void()>& reserve_buffers, pb::ListedFile& listed,
-                     const std::stop_token& stop) {
-  const storage::RootCalls& calls = run.get_context().storage.store->get_import_calls();
-  if (!run.get_spec().list().tallies_tmpfs_files() || !needs_tmpfs_tally(calls, path, listed.file().size())) return;
-  reserve_buffers();
-  const auto report_bytes = [&](std::size_t size) { run.add_processed_bytes(size); };
-  *listed.mutable_tally() = tally_tmpfs_file(calls, path, layout, report_bytes, stop).to_message();
+void add_content_fingerprint(TaskRun& run, pb::ImportedFile& file, const std::stop_token& stop) {
+  const auto fingerprint = run.get_context().storage.store->get_tmpfs_checksums().compute_content_fingerprint(
+      file, [&](std::size_t size) { run.add_processed_bytes(size); }, stop);
+  if (fingerprint) file.set_content_fingerprint(*fingerprint);
 }
 
 }  // namespace
@@ -187,16 +182,12 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     };
   }
   const std::size_t thread_count = kThreadsPerDisk * run.get_context().disks->get_disk_count();
-  bool has_tally_buffers = false;
-  const auto reserve_tally_buffers = [&] {
-    const MutexLock lock(mutex);
-    if (!std::exchange(has_tally_buffers, true)) reserve_memory(thread_count * get_tally_buffer_size(layout));
-  };
   const auto serialize_match = [&](int glob_index, const GlobMatch& match,
                                    const std::shared_ptr<ExportRecognizer>& exports) {
     pb::DatasetTaskResult entry;
     try {
       *entry.add_listed_files() = describe_match(run, match, layout, exports);
+      add_content_fingerprint(run, *entry.mutable_listed_files(0)->mutable_file(), stop);
     } catch (const Error&) {
       // The producer may delete a file at any time, so only a check after the error tells it from a malformed one.
       if (!record_skip || is_readable_file(calls, match.path)) throw;
@@ -204,7 +195,6 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
       return std::string();
     }
     entry.mutable_listed_files(0)->set_glob_index(glob_index);
-    add_tmpfs_tally(run, match.path, layout, reserve_tally_buffers, *entry.mutable_listed_files(0), stop);
     std::string bytes = entry.SerializeAsString();
     const MutexLock lock(mutex);
     ++file_count;

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <stop_token>
+
+#include "proto/dataset.pb.h"
+#include "storage/files/root_calls.h"
+#include "util/concurrency/mutex.h"
+
+namespace pipesort::storage {
+
+// For each kChecksumBlockSize bytes of a file. A CRC-32 would be the same for all records that end with their own.
+using BlockHashes = std::vector<std::uint32_t>;
+
+// Throws ChangedFileError unless `bytes`, which are whole blocks of `file` starting at `offset`, match `hashes`.
+void verify_block_hashes(const pb::ImportedFile& file, const BlockHashes& hashes, std::uint64_t offset, Bytes bytes);
+
+// The block checksums of imported files on a tmpfs, where a write through a mapping changes no timestamp. A manifest
+// has only their fingerprint, so the file is read again if they are not in this cache. Thread-safe.
+class TmpfsChecksums {
+ public:
+  using ProgressCallback = std::function<void(std::size_t byte_count)>;
+
+  // `calls` must outlive the object.
+  explicit TmpfsChecksums(const RootCalls& calls) : calls_(calls) {}
+
+  // Reads `file`, and returns its content_fingerprint. Returns nothing if it is not on a tmpfs, or is a sparse file
+  // that is larger than its tmpfs, which could take days to read. Throws IoError and CancelledError.
+  std::optional<std::uint64_t> compute_content_fingerprint(const pb::ImportedFile& file,
+                                                           const ProgressCallback& on_progress,
+                                                           const std::stop_token& stop);
+
+  // Returns the checksums that `file` had at its import, which requires a content_fingerprint. Throws IoError, also if
+  // it has to read the file and finds it changed, and CancelledError.
+  std::shared_ptr<const BlockHashes> load_checksums(const pb::ImportedFile& file, const std::stop_token& stop);
+
+ private:
+  class Scan;
+  struct Entry {
+    std::uint64_t fingerprint = 0;
+    std::shared_ptr<Scan> scan;
+  };
+
+  std::shared_ptr<Scan> find_or_add_scan(const pb::ImportedFile& file);
+  void add_entry(Entry entry) REQUIRES(mutex_);
+
+  const RootCalls& calls_;
+  Mutex mutex_;
+  // Most recently used first.
+  std::list<Entry> entries_ GUARDED_BY(mutex_);
+};
+
+}  // namespace pipesort::storage
