@@ -14,9 +14,15 @@ DatasetScan::DatasetScan(JobContext& context, ManifestPointer manifest, record::
       tasks_(context),
       retries_(context) {}
 
-void DatasetScan::start(Callback on_done) {
+void DatasetScan::start(Callback on_done, std::optional<std::uint64_t> first_ordinal) {
   on_done_ = std::move(on_done);
   sections_ = list_sections(*manifest_, context_.get_workers());
+  if (first_ordinal) {
+    for (pb::Section& section : sections_) {
+      section.set_first_ordinal(*first_ordinal);
+      *first_ordinal += section.record_count();
+    }
+  }
   scan_pending_sections();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "coordinator/jobs/sections.h"
@@ -29,8 +30,8 @@ class DatasetScan {
   DatasetScan(JobContext& context, ManifestPointer manifest, record::KeyFieldMessages key);
 
   // Throws, from here or from a task callback, ProofError if records are out of order, and Error if a file is
-  // unreadable.
-  void start(Callback on_done);
+  // unreadable. With `first_ordinal`, which is that of the dataset's first record, the tallies have an ordinal_hash.
+  void start(Callback on_done, std::optional<std::uint64_t> first_ordinal = std::nullopt);
 
   double get_progress() const;
 

@@ -28,8 +28,7 @@ class VerifyJob final : public Job {
         scan_(context, dataset_, key_) {
     for (const std::string& name : list_inputs(request)) {
       inputs_.push_back(context.get_input(name));
-      if (!inputs_.back()->header().has_checksum())
-        input_scans_.emplace_back(context, inputs_.back(), record::KeyFieldMessages());
+      if (needs_scan(*inputs_.back())) input_scans_.emplace_back(context, inputs_.back(), record::KeyFieldMessages());
     }
     input_subject_ = fmt::format("input {}", fmt::join(list_inputs(request), " + "));
     // The constructor validates the key.
@@ -52,7 +51,7 @@ class VerifyJob final : public Job {
   }
 
   pb::Prediction predict_time() const override {
-    // The inputs that are scanned are together at most as large as the dataset.
+    // The inputs that are scanned are together at most as large as the dataset, apart from dropped records.
     return predict_disk_passes(context_.get_workers(), dataset_->header(), input_scans_.empty() ? 1 : 2);
   }
 
@@ -67,6 +66,10 @@ class VerifyJob final : public Job {
   }
 
  private:
+  bool needs_scan(const pb::Manifest& input) const {
+    return !input.header().has_checksum() || dataset_->has_input_ordinal_hash();
+  }
+
   void compare_with_manifest(const std::vector<ScanSummary>& summaries) const {
     const pb::DatasetHeader& header = dataset_->header();
     const bool is_sorted = !header.key().empty();
@@ -95,7 +98,7 @@ class VerifyJob final : public Job {
     for (const ManifestPointer& input : inputs_) {
       const record::Tally tally = record::Tally::from_message(input->header().tally());
       stored_tally += tally;
-      if (input->header().has_checksum()) input_tally_ += tally;
+      if (!needs_scan(*input)) input_tally_ += tally;
     }
     compare_input_tally(stored_tally, /*has_checksum=*/false);
     scan_inputs(input_scans_.begin());
@@ -107,10 +110,12 @@ class VerifyJob final : public Job {
       return context_.succeed();
     }
     context_.set_phase("scan_input");
-    scan->start([this, scan](const std::vector<ScanSummary>& summaries) {
-      input_tally_ += add_tallies(summaries);
-      scan_inputs(std::next(scan));
-    });
+    scan->start(
+        [this, scan](const std::vector<ScanSummary>& summaries) {
+          input_tally_ += add_tallies(summaries);
+          scan_inputs(std::next(scan));
+        },
+        /*first_ordinal=*/input_tally_.record_count);
   }
 
   void compare_input_tally(const record::Tally& input_tally, bool has_checksum) const {
@@ -121,6 +126,17 @@ class VerifyJob final : public Job {
       return compare_tallies(subject_, tally, input_subject_, input_tally, has_checksum);
     compare_tallies(fmt::format("{} with its {} dropped records", subject_, dropped_tally.record_count),
                     tally += dropped_tally, input_subject_, input_tally, has_checksum);
+    if (has_checksum) compare_input_order(input_tally);
+  }
+
+  // The sort has proven its choice of records for one order of the input.
+  void compare_input_order(const record::Tally& input_tally) const {
+    if (!dataset_->has_input_ordinal_hash()) {
+      return context_.add_event("order_not_checked", subject_ + " is from a release that stored no order of its input");
+    }
+    if (input_tally.ordinal_hash == dataset_->input_ordinal_hash()) return;
+    throw ProofError("{} was sorted from the records of {} in another order, so unique={} may have kept other records",
+                     subject_, input_subject_, pb::UniqueMode_Name(dataset_->header().unique()));
   }
 
   JobContext& context_;
@@ -130,7 +146,7 @@ class VerifyJob final : public Job {
   const record::KeyFieldMessages key_;
   const std::string subject_;
   DatasetScan scan_;
-  // Of the inputs whose manifest has no checksum. They run one after another.
+  // Of the inputs for which needs_scan() holds. They run one after another.
   std::list<DatasetScan> input_scans_;
   record::Tally input_tally_;
   std::optional<record::Tally> tally_;

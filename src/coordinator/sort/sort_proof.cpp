@@ -125,6 +125,7 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
   header.set_has_checksum(true);
   *header.mutable_key() = parameters.key;
   header.set_unique(parameters.unique);
+  if (dropped_tally.record_count > 0) manifest.set_input_ordinal_hash(input_tally.ordinal_hash);
   dropped_tally.ordinal_hash = 0;
   if (parameters.unique != pb::keep_all) *header.mutable_dropped_tally() = dropped_tally.to_message();
   header.set_replica_count(parameters.shape.output_replica_count);

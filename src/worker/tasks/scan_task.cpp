@@ -46,7 +46,11 @@ pb::SectionResult scan_section(TaskRun& run, storage::PartitionReader::Options o
     if (run.get_spec().scan().hashes_order()) {
       tally.ordinal_hash += record::compute_content_hash(buffer.get_bytes(), options.record_size, tally.record_count);
     }
-    tally.add_without_ordinals(buffer.get_bytes(), options.record_size);
+    if (section.has_first_ordinal()) {
+      tally.add_consecutive(buffer.get_bytes(), options.record_size, section.first_ordinal() + tally.record_count);
+    } else {
+      tally.add_without_ordinals(buffer.get_bytes(), options.record_size);
+    }
     run.add_processed_bytes(buffer.size());
   }
   pb::SectionResult result;
