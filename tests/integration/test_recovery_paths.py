@@ -203,11 +203,13 @@ def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_smal
     records = make_records(len(RECORDS) // 100)
     sampled_records = split_records(records).copy()
     sampled_records[:, :3] = 0
+    # A file that is larger than its tmpfs has no block checksums, which would show the change.
+    trailer_size = 2**50
     mappings = [
-        create_mapped_file(tmp_path / f"import-{index}" / "part", part.tobytes())
+        create_mapped_file(tmp_path / f"import-{index}" / "part", part.tobytes(), trailer_size)
         for index, part in enumerate(numpy.split(split_records(records), WORKER_COUNT))
     ]
-    cluster.run("import", "input", "--glob", "part")
+    cluster.run("import", "input", "--glob", "part", "--trailer-bytes", trailer_size)
     for mapping, part in zip(mappings, numpy.split(sampled_records, WORKER_COUNT)):
         mapping[:] = part.tobytes()
     cluster.throttle_workers(DISK_BANDWIDTH)
