@@ -499,6 +499,7 @@ components:
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
         parity_groups: {type: array, items: {$ref: "#/components/schemas/ParityGroup"}}
         contained_job_ids: {type: array, items: {type: string}, description: "The requested IDs of the sorts whose records the dataset has."}
+        input_ordinal_hash: {$ref: "#/components/schemas/Id", description: "Of the order of the input, if unique has dropped records."}
         source_files: {type: array, items: {$ref: "#/components/schemas/SourceFiles"}}
         copied_files: {type: array, items: {$ref: "#/components/schemas/CopiedFile"}}
     CopiedFile:
@@ -840,7 +841,6 @@ components:
         record_size: {type: integer, minimum: 0}
         tally: {$ref: "#/components/schemas/Tally"}
         has_checksum: {type: boolean, description: "False for imported data, which is registered without being read."}
-        has_listed_checksum: {type: boolean, description: "The tally has the checksum of imported files on a tmpfs."}
         key:
           type: array
           items: {$ref: "#/components/schemas/KeyField"}
@@ -1044,13 +1044,16 @@ components:
         mtime_ns: {type: integer, format: int64}
         inode: {type: integer, format: int64, minimum: 0}
         ctime_ns: {type: integer, format: int64}
+        content_fingerprint: {$ref: "#/components/schemas/Id", description: "Only for a file on a tmpfs."}
         is_external: {type: boolean, description: "The file is not on the disk whose queue serves it."}
         lines:
           description: "Absent for binary records. The file may lack the terminator of its last record."
           type: object
           additionalProperties: false
           properties:
-            terminator: {type: string}
+            terminator: {type: string, description: "Empty if the last byte of a record may belong to a binary field."}
+            inner_break: {type: integer, description: "The byte that text_columns must not contain, or zero."}
+            text_columns: {$ref: "#/components/schemas/Id", description: "A bit for each 64th of a record."}
             header_bytes: {type: integer, format: int64, minimum: 0}
             trailer_bytes: {type: integer, format: int64, minimum: 0}
     FileLocation:

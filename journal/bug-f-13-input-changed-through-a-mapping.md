@@ -14,15 +14,22 @@ later writes change no timestamp.
 | A checksum of every import | It would read the whole night once more |
 | A checksum of files on a tmpfs, which are read at the speed of memory | Chosen |
 
-**Fix.** The listing tallies such files. If that covers the dataset, a sort, `import --parity`, `export`, `verify` and a
-whole `get` compare their tally with it.
+**First fix.** The listing tallied such files, and jobs compared their tally of the whole dataset with that. It missed
+datasets that also have files elsewhere, and partial reads, and it is removed.
 
-**Still open.** Jobs have one tally for each dataset, so an import of files both on a tmpfs and elsewhere is not checked.
-Neither are partial reads, nor a sparse file that is larger than its tmpfs.
+**Fix.** The listing hashes each 16 KiB of such a file, and the manifest stores a fingerprint of those hashes. Every read
+but a sample verifies its blocks, and a mismatch counts as a changed file, so another replica is used. A worker caches the
+hashes, and after a restart or an eviction reads the file again and compares the fingerprint. A repeated import compares
+it too, except for `--shared --parity`.
 
-**Cost.** An import reads its files on a tmpfs once, and calls `statfs` for every file.
+**Still open.** A sparse file that is larger than its tmpfs is not hashed, which could take days. A worker that sees a tmpfs
+through NFS cannot recognize it.
 
-**Tests.** In `test_source_files.py`, the two tests of a tmpfs file fail on 0.4.1, and that of a mixed import is an
-expected failure. `test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided` had relied on the bug: it imported
+**Cost.** Each listing reads the files on a tmpfs once, and calls `statfs` for every file. Their reads are extended to whole
+blocks and hashed. The cache takes up to 8 MiB beside the files in use, and beyond 256 files or 32 GiB a job reads each twice.
+
+**Tests.** Those of tmpfs files and mappings in `test_source_files.py`. The tests of a change between a sort's two reads and
+of a wrong sample have a sparse trailer, so that they still reach those paths.
+`test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided` had relied on the bug: it imported
 low keys, and sorted the keys that replaced them. It now imports the final keys, and has low ones only while the sort
 samples.

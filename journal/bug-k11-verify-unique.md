@@ -7,7 +7,12 @@ another order, and so has kept other records.
 
 **Cause.** It compares tallies, which do not depend on the order of the records.
 
-**Fix.** None was tried. Finding the first record of each key takes a sort of the input. Sorting it again and comparing
-the two outputs' checksums does that.
+**Fix.** A sort proves its choice for one order of its input, and has a hash of that order. If it drops records, the
+manifest now stores that hash. `verify --input` reads the inputs with their ordinals, and compares it.
 
-**Tests.** test_verify_unique_choice.py, an expected failure.
+Finding the first record of each key independently would take a second sort, and was rejected. Outputs of earlier releases
+have no hash, and get the event `order_not_checked`. The hash rests on the CRC-32 of each record, like the tally.
+
+**Cost.** Such a `verify` reads all of its inputs. It also fails for another order that would have given the same output.
+
+**Tests.** test_verify_unique_choice.py.
