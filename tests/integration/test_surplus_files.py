@@ -73,3 +73,17 @@ def test_restore_keeps_the_copy_that_has_replaced_an_imported_file(start_cluster
     restore_under_new_prefix(cluster, tmp_path / "backup")
     wait_until(lambda: all(str(path) in str(list_locations(cluster)) for path in expected_files), "all are listed", 30)
     assert (get_condition(cluster), list_data_files(cluster)) == (("healthy", 1), expected_files)
+
+
+def test_repair_keeps_a_mirror_whose_directory_is_missing_for_a_while(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    for node_index in (0, 1):
+        cluster.write_import_file(node_index, 0, "part", RECORDS)
+    cluster.run("import", "data", "--glob", "part", "--mirrored")
+    root = next(cluster.directory.glob("worker-0/**/part")).parent
+    moved_root = root.rename(root.with_name("unmounted"))
+    cluster.run("repair")
+    moved_root.rename(root)
+    cluster.restart("worker", 0)
+    cluster.kill_workers_and_wait(1)
+    assert cluster.get_bytes("data") == RECORDS

@@ -349,14 +349,15 @@ std::size_t DatasetRepair::remove_superseded_replicas(pb::Manifest& manifest, bo
   const ReplicationTarget target = get_replication_target(manifest.header(), workers);
   std::size_t removed_count = 0;
   for (pb::DataFile* file : list_files(manifest)) {
-    if (!target.is_met(get_replica_spread(*file, workers, DrainPolicy::kVacate))) continue;
+    const ReplicaSpread spread = get_replica_spread(*file, workers, DrainPolicy::kVacate);
+    if (!target.is_met(spread)) continue;
     removed_count += remove_replicas(*file, [&](const pb::Replica& replica) {
       const auto worker = workers.find(replica.worker());
       if (worker == workers.end()) return true;
       if (keeps_originals && (worker->second.is_draining || !is_disk_reachable(workers, replica))) return false;
       if (worker->second.is_draining) return true;
-      // A mirror or a shared file takes no managed space, and is of use again when its worker returns.
-      if (replica.has_imported() && !worker->second.is_live) return false;
+      // A mirror or a shared file takes no managed space, and is of use again when its worker or root returns.
+      if (replica.has_imported() && (!worker->second.is_live || !spread.has_managed_replica)) return false;
       return !is_replica_usable(workers, file->id(), replica);
     });
     while (const std::optional<int> index = find_redundant_replica(*file, workers, target.domain_count)) {
