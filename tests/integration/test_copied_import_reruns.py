@@ -223,7 +223,7 @@ def test_import_of_many_files_is_confirmed_while_a_sort_runs(start_cluster):
     cluster.run(*command)
 
 
-@pytest.mark.parametrize("name", [pytest.param("part-0", marks=pytest.mark.xfail(strict=True)), "."])
+@pytest.mark.parametrize("name", ["part-0", "."], ids=["file", "directory"])
 def test_unreadable_correction_fails_a_rerun(start_cluster, name):
     cluster = start_cluster(nodes=3, disks=1)
     restart_with_permission_checks(cluster)

@@ -113,6 +113,27 @@ bool is_readable_file(const storage::RootCalls& calls, const std::string& path) 
   }
 }
 
+// Returns only the identity, which shows whether it is the file that was copied. Returns nothing if it has none.
+std::optional<pb::ListedFile> describe_unreadable_file(const storage::RootCalls& calls, const std::string& path) {
+  try {
+    const io::FileStatus status = calls.run(path, [path] {
+      struct stat raw_status {};
+      if (io::get_file_system().stat(path, raw_status) != 0) io::throw_errno("stat", path);
+      return io::convert_status(raw_status);
+    });
+    pb::ListedFile listed;
+    pb::ImportedFile& file = *listed.mutable_file();
+    file.set_path(path);
+    file.set_inode(status.inode);
+    file.set_size(status.size);
+    file.set_mtime_ns(status.mtime_ns);
+    file.set_ctime_ns(status.ctime_ns);
+    return listed;
+  } catch (const IoError&) {
+    return std::nullopt;
+  }
+}
+
 pb::ListedFile inspect_match(const std::string& path, const pb::Replica& replica, const record::InputLayout& layout) {
   struct stat status {};
   if (io::get_file_system().stat(path, status) != 0) {
@@ -191,8 +212,11 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     } catch (const Error&) {
       // The producer may delete a file at any time, so only a check after the error tells it from a malformed one.
       if (!record_skip || is_readable_file(calls, match.path)) throw;
+      const std::optional<pb::ListedFile> listed = describe_unreadable_file(calls, match.path);
       record_skip();
-      return std::string();
+      if (!listed) return std::string();
+      entry.Clear();
+      *entry.add_listed_files() = *listed;
     }
     entry.mutable_listed_files(0)->set_glob_index(glob_index);
     std::string bytes = entry.SerializeAsString();
