@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 from harness.archives import use_archived_cluster
 from harness.program import EXIT_FAILED, EXIT_REFUSED
-from harness.stored_files import get_condition
+from harness.stored_files import get_condition, set_repair_delay
+from harness.waiting import wait_until
 
 ARCHIVE_PATH = Path(__file__).parent / "data" / "damaged-cluster-0.4.1.tar.xz"
 # Its files are on worker 0.
@@ -69,4 +70,24 @@ def test_unverified_parity_that_is_right_replaces_a_dead_worker(damaged_cluster)
     start_without_worker(damaged_cluster, 5)
     damaged_cluster.run("repair")
     assert get_condition(damaged_cluster, "sorted") == ("healthy", 2)
+    damaged_cluster.run("verify", "sorted")
+
+
+def cancel_repair_after_its_rebuild(cluster):
+    start_without_worker(cluster, 5)
+    cluster.run("repair", "--job-id", "repair", "--detach")
+    cluster.wait_for_status("repair", lambda status: "replicas_restored" in status["counters"], "it has rebuilt files")
+    cluster.run("cancel", "repair", expected_exit_code=None)
+
+
+@pytest.mark.xfail(strict=False, reason="files from unverified parity are unreadable until a repair has checked them")
+def test_cancelled_repair_leaves_the_dataset_available(damaged_cluster):
+    cancel_repair_after_its_rebuild(damaged_cluster)
+    assert get_condition(damaged_cluster, "sorted")[0] != "unavailable"
+
+
+def test_automatic_repair_checks_the_files_of_a_cancelled_repair(damaged_cluster):
+    cancel_repair_after_its_rebuild(damaged_cluster)
+    set_repair_delay(damaged_cluster, "1s")
+    wait_until(lambda: get_condition(damaged_cluster, "sorted") == ("healthy", 2), "the dataset is repaired", 120)
     damaged_cluster.run("verify", "sorted")

@@ -251,3 +251,49 @@ def test_mirrored_import_survives_a_loss_after_the_retirement_of_both_mirrors(st
     cluster.run("nodes", "retire", "worker-1")
     cluster.kill_workers_and_wait(0, 1, 2)
     assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+def test_retirement_keeps_a_mirror_that_no_other_worker_can_replace(cluster):
+    for node_index in (0, 1):
+        cluster.write_import_file(node_index, 0, "part", RECORDS)
+    cluster.run("import", "data", "--glob", "part", "--mirrored")
+    cluster.run("nodes", "drain", "worker-2")
+    cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_FAILED)
+    assert get_condition(cluster) == ("healthy", 1)
+    cluster.run("nodes", "undrain", "worker-2")
+    cluster.run("nodes", "retire", "worker-0")
+    assert get_condition(cluster) == ("healthy", 1)
+
+
+def test_retirement_replaces_a_mirror_although_another_file_has_one_copy(cluster):
+    for name, node_indexes in (("part-0", (0, 1)), ("part-1", (1, 2))):
+        for node_index in node_indexes:
+            cluster.write_import_file(node_index, 0, name, RECORDS)
+    cluster.run("import", "data", "--glob", "part-*", "--mirrored")
+    cluster.start(nodes=4)
+    cluster.kill_workers_and_wait(2)
+    cluster.run("nodes", "remove", "worker-2")
+    cluster.run("nodes", "retire", "worker-0")
+    assert get_condition(cluster) == ("healthy", 1)
+
+
+@pytest.mark.parametrize("is_sequential", [False, True])
+@pytest.mark.parametrize("drained_count", [4, 5])
+def test_drain_keeps_the_parity_if_too_few_failure_domains_stay(start_cluster, drained_count, is_sequential):
+    cluster = start_cluster(nodes=6, disks=1, threads=1)
+    cluster.put_bytes("data", RECORDS * 5, "--parity")
+    workers = [f"worker-{node_index}" for node_index in range(drained_count)]
+    for node_index, worker in enumerate(workers):
+        cluster.run("nodes", "drain", worker)
+        if is_sequential:
+            cluster.run("nodes", "retire", worker, expected_exit_code=0 if node_index < 3 else EXIT_FAILED)
+    for _ in range(2):
+        cluster.run("nodes", "retire", workers[-1], expected_exit_code=EXIT_FAILED)
+        assert get_condition(cluster) == ("healthy", 2)
+    assert cluster.list_nodes()[workers[-1]]["state"] == "draining"
+    for node_index in (4, 5):
+        cluster.kill("worker", node_index)
+    assert_same_records(cluster.get_bytes("data"), RECORDS * 5)
+    cluster.start(nodes=8)
+    cluster.run("nodes", "retire", workers[-1])
+    assert (get_condition(cluster), list_data_files(cluster, drained_count - 1)) == (("healthy", 2), [])

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from harness.backups import restore_under_new_prefix, run_catalog_command, run_job_on_every_worker
 from harness.clients import NamedClient
 from harness.mounts import mount_cluster, read_partitions, requires_fuse, start_mount
 from harness.records import assert_same_records, make_records
@@ -130,3 +131,15 @@ def test_consumers_share_one_timeout_while_no_coordinator_answers(start_cluster,
         cluster.start()
         cluster.put_bytes("data", RECORDS[:1000])
         wait_until(lambda: os.path.exists(mount / "data"), "the mount has found the leader")
+
+
+def test_open_file_of_a_replaced_dataset_outlasts_a_catalog_restore(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1)
+    cluster.put_bytes("data", RECORDS)
+    with mount_cluster(cluster, tmp_path) as mount:
+        files = open_partitions(mount / "data")
+        cluster.run("generate", "data", "--records", 10, "--replace")
+        run_catalog_command(cluster, "backup", cluster.directory / "backup")
+        restore_under_new_prefix(cluster, cluster.directory / "backup")
+        run_job_on_every_worker(cluster)
+        assert_same_records(read_uncached(files), RECORDS)

@@ -220,3 +220,21 @@ def test_job_overtakes_a_scrub_without_a_memory_reserve(start_cluster, options):
         return cluster.run_json("status", "verify")["state"] == "succeeded"
 
     wait_until(has_succeeded, "the job has succeeded", 60 if options else 5)
+
+
+def test_deadlines_preempt_a_repair_only_once(start_cluster):
+    cluster = start_cluster(nodes=4, disks=1, memory="64MiB")
+    put_on_workers(cluster, "data", [3], "--replicas", 1)
+    put_on_workers(cluster, "other", [0, 1, 2])
+    cluster.throttle(3, 0, BLOCKING_BANDWIDTH)
+    cluster.run("nodes", "drain", "worker-3")
+    cluster.run("repair", "--job-id", "repair", "--detach")
+    for job_id, options in (("first", []), ("second", ["--detach"])):
+        cluster.wait_for_status("repair", lambda status: status["state"] == "running", "it runs")
+        cluster.run("verify", "other", "--job-id", job_id, "--priority", 1, "--deadline", "1ms", *options)
+    cluster.wait_for_status(
+        "second", lambda status: status["state"] != "queued" or status["elapsed_seconds"] > 3, "it is late"
+    )
+    cluster.throttle(3, 0, "1GB/s")
+    cluster.run("wait", "second")
+    assert cluster.run_json("wait", "repair")["counters"]["job_preempted"] == 1

@@ -89,23 +89,19 @@ bool lacks_shared_reader(const pb::DataFile& file, const WorkerMap& workers) {
 }
 
 bool has_draining_mirror(const pb::Manifest& manifest, const WorkerMap& workers) {
-  bool has_draining_holder = false;
   for (const pb::Partition& partition : manifest.partitions()) {
     for (const pb::DataFile& file : partition.files()) {
       ReplicaSpread spread;
+      bool has_draining_holder = false;
       for (const pb::Replica& replica : file.replicas()) {
         if (!replica.has_imported() || !workers.contains(replica.worker())) continue;
         spread.add_replica(workers.at(replica.worker()), replica);
         has_draining_holder |= is_holder_draining(workers, replica);
       }
-      if (spread.domains.size() < kMirrorCount || is_shared_file(file)) return false;
+      if (has_draining_holder && spread.domains.size() >= kMirrorCount && !is_shared_file(file)) return true;
     }
   }
-  std::set<std::string_view> staying_domains;
-  for (const auto& [name, worker] : workers) {
-    if (!worker.is_draining) staying_domains.insert(worker.failure_domain);
-  }
-  return has_draining_holder && staying_domains.size() >= kMirrorCount;
+  return false;
 }
 
 }  // namespace pipesort::coordinator

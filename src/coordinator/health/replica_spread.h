@@ -62,8 +62,7 @@ bool lacks_shared_reader(const pb::DataFile& file, const WorkerMap& workers);
 // The copies of each file that a mirrored import keeps when workers are retired.
 inline constexpr std::uint32_t kMirrorCount = 2;
 
-// Returns whether each file has imported copies in kMirrorCount failure domains, some of them on a draining worker, and
-// the other workers, live or not, have as many failure domains.
+// Returns whether some file has imported copies in kMirrorCount failure domains, one of them on a draining worker.
 bool has_draining_mirror(const pb::Manifest& manifest, const WorkerMap& workers);
 
 }  // namespace pipesort::coordinator

@@ -20,6 +20,20 @@ bool lacks_rack_parity(const storage::ParityIndex& index, const WorkerMap& worke
          get_staying_tolerance(index, workers, &WorkerInfo::rack) < 1;
 }
 
+// Returns whether parity on the workers that accept data would survive fewer losses than with the draining holders.
+bool needs_draining_domains(const pb::Manifest& manifest, const WorkerMap& workers) {
+  std::set<std::string_view> staying_domains;
+  for (const WorkerInfo* worker : list_writable_workers(workers)) staying_domains.insert(worker->failure_domain);
+  const auto adds_domain = [&](const pb::Replica& replica) {
+    return is_holder_draining(workers, replica) &&
+           !staying_domains.contains(workers.at(replica.worker()).failure_domain);
+  };
+  return staying_domains.size() <= manifest.header().parity_count() &&
+         std::ranges::any_of(list_files(manifest), [&](const pb::DataFile* file) {
+           return std::ranges::any_of(file->replicas(), adds_domain);
+         });
+}
+
 }  // namespace
 
 DatasetRepair::DatasetRepair(JobContext& context, ManifestPointer manifest, bool should_scrub)
@@ -47,6 +61,8 @@ void DatasetRepair::start_next_step() {
       start_record_scrub(should_scrub_))
     return;
   if (pb::Manifest manifest = *manifest_; remove_superseded_replicas(manifest, lacks_parity()) > 0)
+    commit_manifest(std::move(manifest));
+  if (pb::Manifest manifest = *manifest_; copy_count_ > 0 && update_home_workers(manifest, context_.get_workers()))
     commit_manifest(std::move(manifest));
   if (start_key_indexes()) return;
   remove_draining_key_indexes();
@@ -254,9 +270,11 @@ bool DatasetRepair::start_encoding() {
   ++encoding_count_;
   // New groups are formed for the replicas that stay.
   pb::Manifest staying = *manifest_;
-  remove_superseded_replicas(staying);
+  const bool keeps_originals = needs_draining_domains(staying, context_.get_workers());
+  remove_superseded_replicas(staying, keeps_originals);
+  const DrainPolicy policy = keeps_originals ? DrainPolicy::kKeep : DrainPolicy::kVacate;
   const auto parity_count = static_cast<int>(manifest_->header().parity_count());
-  encoding_.start(std::move(staying), parity_count, DrainPolicy::kVacate, [this](ParityEncodingResult result) {
+  encoding_.start(std::move(staying), parity_count, policy, [this](ParityEncodingResult result) {
     finish_step([&] {
       if (!result.failure.empty()) failure_ = result.failure;
       if (!result.has_changed) return;
@@ -336,6 +354,7 @@ bool DatasetRepair::start_record_scrub(bool includes_unmarked) {
 // has been encoded again.
 bool DatasetRepair::lacks_parity() const {
   if (!has_parity()) return false;
+  if (needs_draining_domains(*manifest_, context_.get_workers())) return true;
   const auto staying = std::make_shared<pb::Manifest>(*manifest_);
   if (remove_superseded_replicas(*staying) == 0) return false;
   const storage::ParityIndex index(staying);

@@ -24,10 +24,6 @@ bool has_running_job(const std::map<std::string, std::unique_ptr<JobRunner>>& jo
   return std::ranges::any_of(jobs, [](const auto& entry) { return entry.second->is_running(); });
 }
 
-bool is_repair_without_scrub(const pb::JobRequest& request) {
-  return request.has_repair() && !request.repair().scrub();
-}
-
 }  // namespace
 
 JobQueue::JobQueue(ClusterState& cluster, catalog::CatalogEntries& entries) : cluster_(cluster) {

@@ -55,11 +55,21 @@ bool would_miss_deadline(const pb::JobStatus& status) {
          (status.remaining_is_lower_bound() ? kUnknownWaitFraction : 1) * deadline_seconds;
 }
 
+// A job that commits has done all of its work. A series of deadlines must not keep data unprotected.
+bool is_preemptible(const pb::JobStatus& status) {
+  return status.phase() != "commit" &&
+         !(is_repair_without_scrub(status.request()) && status.counters().contains("job_preempted"));
+}
+
 QueueWait get_wait_after(const pb::JobStatus& status) {
   return {status.remaining_seconds(), status.remaining_is_lower_bound()};
 }
 
 }  // namespace
+
+bool is_repair_without_scrub(const pb::JobRequest& request) {
+  return request.has_repair() && !request.repair().scrub();
+}
 
 JobScheduler::JobScheduler(std::vector<JobRunner*> jobs, std::size_t reserve_bytes)
     : jobs_(std::move(jobs)), reserve_bytes_(reserve_bytes) {
@@ -94,8 +104,7 @@ void JobScheduler::sort_by_rank() {
     }
   }
   std::ranges::stable_sort(jobs_, std::greater(), [&](const JobRunner* job) {
-    const pb::JobRequest& request = job->get_request();
-    return std::pair(request.has_repair() && !request.repair().scrub() && !has_urgent_job, ranks_.at(job));
+    return std::pair(is_repair_without_scrub(job->get_request()) && !has_urgent_job, ranks_.at(job));
   });
 }
 
@@ -236,8 +245,7 @@ JobRunner* JobScheduler::choose_victim(const JobRunner& job) const {
   const std::size_t free_bytes = get_free_reserve_bytes();
   JobRunner* victim = nullptr;
   for (JobRunner* other : jobs_) {
-    // A job that commits has done all of its work.
-    if (!other->has_budget() || other->get_record().status().phase() == "commit") continue;
+    if (!other->has_budget() || !is_preemptible(other->get_record().status())) continue;
     const bool makes_room =
         demand_bytes ? free_bytes < *demand_bytes && *demand_bytes <= free_bytes + other->get_budget().reserve_bytes()
                      : other->has_main_pool();

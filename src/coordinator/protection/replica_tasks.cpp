@@ -7,6 +7,7 @@
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/job_support.h"
 #include "coordinator/tasks/worker_selection.h"
+#include "storage/files/manifest_layout.h"
 #include "storage/files/stored_files.h"
 
 namespace pipesort::coordinator {
@@ -22,13 +23,14 @@ class TargetChooser {
                     make_placement(workers)} {}
 
   // Returns nothing if no disk outside `used_domains` and source.avoided_rack has room. If there is such a disk, it
-  // then sets `shortage`.
+  // then sets `shortage`. Unless `required_worker` is empty, only its disks count.
   std::optional<pb::Replica> choose_target(const CopySource& source, const std::vector<std::string>& used_domains,
-                                           std::string& shortage) {
+                                           std::string& shortage, const std::string& required_worker = {}) {
     for (ReplicaPlacement& placement : placements_) {
       const auto location = placement.place_additional_replica(source, used_domains, [&](DiskLocation candidate) {
         const PlacementNode& node = placement.get_nodes()[candidate.node_index];
-        return (source.avoided_rack.empty() || node.rack != source.avoided_rack) &&
+        return (required_worker.empty() || node.name == required_worker) &&
+               (source.avoided_rack.empty() || node.rack != source.avoided_rack) &&
                space_.has_room({node.name, candidate.disk_index}, source.byte_count);
       });
       if (!location) continue;
@@ -85,6 +87,33 @@ std::vector<PendingCopy> schedule_copies(const std::vector<const pb::DataFile*>&
   }
   std::ranges::stable_sort(copies, {}, &PendingCopy::start_fraction);
   return copies;
+}
+
+// Returns the worker that has usable replicas of most records of the partition and does not drain, or an empty string.
+std::string find_partition_holder(const pb::Partition& partition, const WorkerMap& workers) {
+  std::map<std::string, std::uint64_t> record_counts;
+  for (const pb::DataFile& file : partition.files()) {
+    for (const pb::Replica& replica : list_usable_replicas(workers, file)) {
+      if (!is_holder_draining(workers, replica)) record_counts[replica.worker()] += file.record_count();
+    }
+  }
+  const std::string home_worker = storage::find_home_worker(partition);
+  const auto holder = std::ranges::max_element(
+      record_counts, {}, [&](const auto& entry) { return std::pair(entry.second, entry.first == home_worker); });
+  return holder == record_counts.end() ? "" : holder->first;
+}
+
+// Returns find_partition_holder() by file ID if each partition is to stay on one worker, and otherwise nothing.
+std::unordered_map<std::uint64_t, std::string> list_preferred_workers(const pb::Manifest& manifest,
+                                                                      const WorkerMap& workers, DrainPolicy policy) {
+  std::unordered_map<std::uint64_t, std::string> preferred_workers;
+  if (policy != DrainPolicy::kVacate || manifest.header().group_prefix() == 0) return preferred_workers;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    const std::string holder = find_partition_holder(partition, workers);
+    if (holder.empty()) continue;
+    for (const pb::DataFile& file : partition.files()) preferred_workers[file.id()] = holder;
+  }
+  return preferred_workers;
 }
 
 }  // namespace
@@ -159,18 +188,29 @@ CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, Dra
   if (files.empty()) return plan;
 
   TargetChooser chooser(workers, add_slow_workers(workers, avoided_workers), avoided_disks);
+  auto preferred_workers = list_preferred_workers(manifest, workers, policy);
+  // After a failed copy, protection comes before locality.
+  if (!avoided_workers.empty() || !avoided_disks.empty()) preferred_workers.clear();
   for (const PendingCopy& pending : schedule_copies(files, workers, header.record_size())) {
     ReplicaSpread spread = get_replica_spread(pending.file, workers, policy);
     while (!required.is_met(spread)) {
       const bool lacks_domain = spread.domains.size() < required.domain_count;
       std::string shortage;
       std::optional<pb::Replica> target;
+      const auto choose_target = [&](const CopySource& source, const std::vector<std::string>& used_domains) {
+        if (const auto worker = preferred_workers.find(pending.file.id()); worker != preferred_workers.end()) {
+          std::string ignored_shortage;
+          if (auto replica = chooser.choose_target(source, used_domains, ignored_shortage, worker->second))
+            return replica;
+        }
+        return chooser.choose_target(source, used_domains, shortage);
+      };
       if (required.crosses_racks && spread.racks.size() == 1) {
         CopySource source = pending.source;
         source.avoided_rack = spread.racks.front();
-        target = chooser.choose_target(source, lacks_domain ? spread.domains : std::vector<std::string>(), shortage);
+        target = choose_target(source, lacks_domain ? spread.domains : std::vector<std::string>());
       }
-      if (!target && lacks_domain) target = chooser.choose_target(pending.source, spread.domains, shortage);
+      if (!target && lacks_domain) target = choose_target(pending.source, spread.domains);
       if (!target) {
         // Only a repair fails for the lack of a second rack.
         if (!shortage.empty() && (lacks_domain || policy == DrainPolicy::kVacate)) plan.space_shortage = shortage;
@@ -228,6 +268,22 @@ CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
     }
   }
   return result;
+}
+
+bool update_home_workers(pb::Manifest& manifest, const WorkerMap& workers) {
+  // The tolerance of parity depends on the first replicas.
+  if (manifest.header().parity_count() > 0) return false;
+  const auto preferred_workers = list_preferred_workers(manifest, workers, DrainPolicy::kVacate);
+  bool has_changed = false;
+  for (pb::DataFile* file : list_files(manifest)) {
+    if (!preferred_workers.contains(file->id())) continue;
+    auto& replicas = *file->mutable_replicas();
+    const auto replica = std::ranges::find(replicas, preferred_workers.at(file->id()), &pb::Replica::worker);
+    if (replica == replicas.end() || replica == replicas.begin()) continue;
+    std::iter_swap(replica, replicas.begin());
+    has_changed = true;
+  }
+  return has_changed;
 }
 
 std::size_t remove_replicas(pb::DataFile& file, const std::function<bool(const pb::Replica&)>& predicate) {

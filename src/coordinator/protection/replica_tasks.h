@@ -87,4 +87,8 @@ CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes);
 // Removes the replicas for which `predicate` holds, and returns their number.
 std::size_t remove_replicas(pb::DataFile& file, const std::function<bool(const pb::Replica&)>& predicate);
 
+// In each grouped partition without parity, lists first the replicas of the worker that has most of its records.
+// Returns whether the manifest has changed.
+bool update_home_workers(pb::Manifest& manifest, const WorkerMap& workers);
+
 }  // namespace pipesort::coordinator

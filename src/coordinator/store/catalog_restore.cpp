@@ -30,7 +30,9 @@ catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries
     cleanups.erase(std::remove_if(cleanups.begin(), cleanups.end(), may_have_succeeded), cleanups.end());
     entry->second = ledger.SerializeAsString();
   }
-  take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix);
+  for (const pb::LeaseRecord& lease : take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix)) {
+    if (lease.client().empty()) entries[make_catalog_key(kLeasePrefix, lease.lease_id())] = lease.SerializeAsString();
+  }
   take_catalog_entries<pb::SortProgress>(entries, kSortPrefix);
   for (pb::JobRecord& record : take_catalog_entries<pb::JobRecord>(entries, kJobPrefix)) {
     pb::JobStatus& status = *record.mutable_status();

@@ -6,9 +6,10 @@
 
 namespace pipesort::coordinator {
 
-// Returns the entries to write when the backup `entries` is restored. They have the ID `new_catalog_id` and no leases.
+// Returns the entries to write when the backup `entries` is restored. They have the ID `new_catalog_id`.
 // Unfinished jobs are marked failed without a tombstone or a cleanup, since they may have succeeded after the backup.
-// Client tokens created until `unix_ms` are revoked, since the backup lacks later revocations.
+// Client tokens created until `unix_ms` are revoked, since the backup lacks later revocations. Only the leases of
+// administrators stay.
 // Throws CorruptionError if the backup has an unknown format.
 catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id,
                                                  std::int64_t unix_ms);
