@@ -17,6 +17,8 @@ The first version counted trailing zeros as digits, so `1234.5600` missed the va
 fix showed that, and that the shortest text of some powers of two was missed too.
 
 Ignoring all trailing zeros rounded `33554450` again, as a second tester found. A plain integer is therefore exact.
+A third one found that the shortest text as a double, which Python prints, missed the four-byte float 2^-24. It now counts too
+(`test_floating_point_value_is_found_by_the_text_that_it_came_from`).
 
 **Cost.** Two small reads for a long range whose bounds the index determines.
 

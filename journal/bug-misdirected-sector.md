@@ -14,7 +14,7 @@ bursts of up to 32 bits, which it misses with a probability of 2^-32. A test sho
 
 **Cost.** One CRC-32C for each block that is written or read. Checksum files have version 2, which earlier releases cannot read.
 
-**Limits.** Old files keep their checksums. A tally is still the sum of CRC-32s, because it must equal that of valsort, so `verify
---input` sees only the number of such records. A sort's proof still covers their ordinals.
+**Limits.** Old files keep their checksums. A tally is still the sum of CRC-32s, because it must equal that of valsort, so a sort's
+proof covers only the number and the ordinals of such records.
 
 **Tests.** `test_misdirected_sector_reaches_no_reader_and_is_repaired[crc32]` fails without the fix. No test misdirects a write of a run.

@@ -11,6 +11,10 @@ other bytes have the same CRC-32.
 **Fix.** Both compare `compute_content_hash`, which mixes all bytes, and is not linear. A CRC-64 would only have moved
 the problem to another trailer.
 
+`verify --input` accepted an unrelated input with as many such records. If the checksum is a multiple of the record count, as
+it is for equal CRCs, it now also reads the inputs, and compares a hash of all bytes. Storing that hash would have cost
+every sort two more passes. The records that `--unique` has dropped cannot be read, so that case stays open.
+
 **Cost.** One more pass over the records in the client of a `put`, and in the comparison of mirrors. A put that release
 0.4.1 has finished is still compared by the hash that it has stored, so that its repetition keeps exiting with 0.
 

@@ -28,4 +28,12 @@ std::uint64_t compute_content_hash(Bytes records, std::size_t record_size, std::
   return sum;
 }
 
+std::uint64_t compute_multiset_hash(Bytes records, std::size_t record_size) {
+  std::uint64_t sum = 0;
+  for (; records.size() >= record_size; records = records.subspan(record_size)) {
+    sum += hash_record(records.first(record_size), /*ordinal=*/0);
+  }
+  return sum;
+}
+
 }  // namespace pipesort::record

@@ -11,4 +11,7 @@ namespace pipesort::record {
 // catalog stores it, so it must be the same in every release. Thread-safe.
 std::uint64_t compute_content_hash(Bytes records, std::size_t record_size, std::uint64_t first_ordinal);
 
+// Like compute_content_hash(), but independent of the order of the records.
+std::uint64_t compute_multiset_hash(Bytes records, std::size_t record_size);
+
 }  // namespace pipesort::record

@@ -100,7 +100,8 @@ std::optional<long double> parse_float(std::string_view number, std::size_t leng
   const std::string shortest =
       length == sizeof(float) ? fmt::to_string(static_cast<float>(value)) : fmt::to_string(value);
   const bool is_same = convert_float<long double>(fmt::format("{:.{}g}", value, digit_count)) == exact ||
-                       convert_float<long double>(shortest) == exact;
+                       convert_float<long double>(shortest) == exact ||
+                       convert_float<long double>(fmt::to_string(value)) == exact;
   return is_same ? nearest : exact;
 }
 

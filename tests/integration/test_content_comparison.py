@@ -2,7 +2,9 @@
 
 import zlib
 
-from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
+import pytest
+
+from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import assert_same_records
 
 
@@ -31,3 +33,16 @@ def test_mirrored_import_rejects_different_copies(cluster):
         cluster.write_import_file(index, 0, "payments.dat", records)
     arguments = ["import", "raw", "--glob", "payments.dat", "--mirrored"]
     assert "differ in their records" in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
+
+
+@pytest.mark.parametrize("sort_options", [
+    [],
+    pytest.param(["--unique", "first"], marks=pytest.mark.xfail(strict=True, reason="dropped records leave a tally")),
+], ids=["all", "unique"])
+def test_verify_tells_other_records_from_the_input(cluster, sort_options):
+    cluster.put_bytes("original", ORIGINAL)
+    cluster.put_bytes("corrected", CORRECTED)
+    cluster.run("sort", "original", "sorted", "--key", "0:2", *sort_options)
+    cluster.run("verify", "sorted", "--input", "original")
+    error = cluster.run("verify", "sorted", "--input", "corrected", expected_exit_code=EXIT_FAILED).stderr
+    assert "but other records" in error

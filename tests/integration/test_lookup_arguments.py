@@ -93,7 +93,9 @@ def test_floating_point_bound_is_not_rounded(cluster, layout, limit):
         assert cluster.get_bytes("sorted", "--equals", text) == records[0]
 
 
-@pytest.mark.parametrize("layout, text", [(">f", "1234.5600"), (">d", "1" + "0" * 23), (">d", repr(2.0**-24))])
+@pytest.mark.parametrize("layout, text", [
+    (">f", "1234.5600"), (">d", "1" + "0" * 23), (">d", repr(2.0**-24)), (">f", repr(2.0**-24)),
+])
 def test_floating_point_value_is_found_by_the_text_that_it_came_from(cluster, layout, text):
     record = struct.pack(layout, float(text))
     create_sorted_dataset(cluster, [record], f"0:{len(record)}:float-be")

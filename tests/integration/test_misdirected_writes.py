@@ -6,30 +6,16 @@ import zlib
 import crc32c
 import pytest
 
-from harness.program import EXIT_FAILED
 from harness.records import assert_same_records
 
 RECORD_SIZE = 128
 SECTOR_SIZE = 4096
 
 
-def make_records_with_crc(numbers, compute_crc=zlib.crc32):
-    bodies = [(b"%010d" % number).ljust(RECORD_SIZE - 4) for number in numbers]
-    return b"".join(body + compute_crc(body).to_bytes(4, "little") for body in bodies)
-
-
-@pytest.mark.xfail(strict=True, reason="a tally is the sum of the records' CRC-32s")
-def test_verify_tells_other_records_from_the_input(cluster):
-    cluster.put_bytes("first", make_records_with_crc(range(100)), "--record-size", RECORD_SIZE)
-    cluster.put_bytes("second", make_records_with_crc(range(100, 200)), "--record-size", RECORD_SIZE)
-    cluster.run("sort", "first", "sorted")
-    cluster.run("verify", "sorted", "--input", "first")
-    cluster.run("verify", "sorted", "--input", "second", expected_exit_code=EXIT_FAILED)
-
-
 @pytest.mark.parametrize("compute_crc", [zlib.crc32, crc32c.crc32c], ids=["crc32", "crc32c"])
 def test_misdirected_sector_reaches_no_reader_and_is_repaired(cluster, compute_crc):
-    records = make_records_with_crc(range(5000), compute_crc)
+    bodies = [(b"%010d" % index).ljust(RECORD_SIZE - 4) for index in range(5000)]
+    records = b"".join(body + compute_crc(body).to_bytes(4, "little") for body in bodies)
     cluster.put_bytes("raw", records, "--record-size", RECORD_SIZE)
 
     def list_replica_paths():

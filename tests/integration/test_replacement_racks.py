@@ -3,6 +3,7 @@
 import pytest
 from harness.program import EXIT_FAILED
 from harness.records import assert_same_records, make_records, sort_records
+from harness.stored_files import wait_for_phase
 
 RECORDS = make_records(100_000)
 
@@ -97,3 +98,19 @@ def test_request_for_one_copy_ends_the_protection(start_with_history):
     cluster = start_with_history(4, 2)
     cluster.run("sort", "history", "history", "--replace", "--replicas", 1)
     assert not survives_rack_loss(cluster)
+
+
+def test_merge_outlasts_a_drain_that_lets_parity_survive_a_rack(start_cluster):
+    cluster = start_cluster(nodes=6, disks=1, threads=1)
+    cluster.stop()
+    for index, rack in enumerate("aaabbc"):
+        cluster.configure("worker", index, rack=rack)
+    cluster.start()
+    checksum = cluster.run_json("generate", "history", "--records", 200_000)["checksum"]
+    cluster.throttle_workers("1MB/s")
+    cluster.run("sort", "history", "history", "--replace", "--job-id", "merge", "--detach")
+    wait_for_phase(cluster, "merge", "exchange")
+    cluster.run("nodes", "drain", "worker-2")
+    cluster.throttle_workers("1GB/s")
+    cluster.run("wait", "merge")
+    assert cluster.run_json("verify", "history")["checksum"] == checksum

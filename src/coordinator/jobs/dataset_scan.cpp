@@ -45,6 +45,7 @@ void DatasetScan::scan_pending_sections() {
     pb::DatasetTaskSpec& spec = get_or_add_spec(specs, worker, manifest_->header());
     *spec.mutable_scan()->mutable_key() = key_;
     spec.mutable_scan()->set_requires_distinct_keys(requires_distinct_keys_);
+    spec.mutable_scan()->set_hashes_multiset(hashes_multiset_);
     add_sections(spec, *spec.mutable_scan()->mutable_sections(), sections, workers);
   }
   tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) { handle_outcomes(outcomes); });
@@ -83,6 +84,7 @@ std::vector<ScanSummary> DatasetScan::combine_results() const {
     ScanSummary& summary = summaries[section.partition_index()];
     if (section.first_record() == 0) summary.first_key = result.first_key();
     summary.last_key = result.last_key();
+    summary.multiset_hash += result.multiset_hash();
     summary.tally += record::Tally::from_message(result.tally());
   }
   return summaries;

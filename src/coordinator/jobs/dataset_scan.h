@@ -17,6 +17,8 @@ struct ScanSummary {
   // As in pb::Partition. Empty without a key.
   std::string first_key;
   std::string last_key;
+  // Zero without DatasetScan::enable_multiset_hash().
+  std::uint64_t multiset_hash = 0;
 };
 
 // Reads a whole dataset on its holders, and checks its order. Sections of a lost worker or a bad replica are read again
@@ -33,6 +35,9 @@ class DatasetScan {
   // unreadable. With `first_ordinal`, which is that of the dataset's first record, the tallies have an ordinal_hash.
   void start(Callback on_done, std::optional<std::uint64_t> first_ordinal = std::nullopt);
 
+  // Must precede start().
+  void enable_multiset_hash() { hashes_multiset_ = true; }
+
   double get_progress() const;
 
  private:
@@ -44,6 +49,7 @@ class DatasetScan {
   const ManifestPointer manifest_;
   const record::KeyFieldMessages key_;
   const bool requires_distinct_keys_;
+  bool hashes_multiset_ = false;
   TaskGroup tasks_;
   RetryBudget retries_;
   Callback on_done_;

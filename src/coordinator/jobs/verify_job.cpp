@@ -17,6 +17,12 @@ record::Tally add_tallies(const std::vector<ScanSummary>& summaries) {
   return total;
 }
 
+// Records that end with their own CRC-32 all have the same one, so their checksum says nothing about their content.
+bool may_have_equal_crcs(const pb::DatasetHeader& header) {
+  const record::Tally tally = record::Tally::from_message(header.tally());
+  return header.has_checksum() && tally.record_count > 0 && tally.checksum % tally.record_count == 0;
+}
+
 // Rereads a dataset, and compares it with its manifest and with the inputs that it was sorted from.
 class VerifyJob final : public Job {
  public:
@@ -29,6 +35,10 @@ class VerifyJob final : public Job {
     for (const std::string& name : list_inputs(request)) {
       inputs_.push_back(context.get_input(name));
       if (needs_scan(*inputs_.back())) input_scans_.emplace_back(context, inputs_.back(), record::KeyFieldMessages());
+    }
+    if (needs_multiset_hash() && !inputs_.empty()) {
+      scan_.enable_multiset_hash();
+      for (DatasetScan& scan : input_scans_) scan.enable_multiset_hash();
     }
     input_subject_ = fmt::format("input {}", fmt::join(list_inputs(request), " + "));
     // The constructor validates the key.
@@ -45,6 +55,7 @@ class VerifyJob final : public Job {
     context_.set_phase("scan");
     scan_.start([this](const std::vector<ScanSummary>& summaries) {
       tally_ = add_tallies(summaries);
+      for (const ScanSummary& summary : summaries) multiset_hash_difference_ += summary.multiset_hash;
       compare_with_manifest(summaries);
       compare_with_inputs();
     });
@@ -66,8 +77,13 @@ class VerifyJob final : public Job {
   }
 
  private:
+  // Only a tally remains of the records that a sort has dropped.
+  bool needs_multiset_hash() const {
+    return may_have_equal_crcs(dataset_->header()) && dataset_->header().dropped_tally().record_count() == 0;
+  }
+
   bool needs_scan(const pb::Manifest& input) const {
-    return !input.header().has_checksum() || dataset_->has_input_ordinal_hash();
+    return !input.header().has_checksum() || dataset_->has_input_ordinal_hash() || needs_multiset_hash();
   }
 
   void compare_with_manifest(const std::vector<ScanSummary>& summaries) const {
@@ -107,12 +123,16 @@ class VerifyJob final : public Job {
   void scan_inputs(std::list<DatasetScan>::iterator scan) {
     if (scan == input_scans_.end()) {
       compare_input_tally(input_tally_, /*has_checksum=*/true);
+      if (multiset_hash_difference_ != 0) {
+        throw ProofError("{} has the checksum of {}, but other records", subject_, input_subject_);
+      }
       return context_.succeed();
     }
     context_.set_phase("scan_input");
     scan->start(
         [this, scan](const std::vector<ScanSummary>& summaries) {
           input_tally_ += add_tallies(summaries);
+          for (const ScanSummary& summary : summaries) multiset_hash_difference_ -= summary.multiset_hash;
           scan_inputs(std::next(scan));
         },
         /*first_ordinal=*/input_tally_.record_count);
@@ -149,6 +169,8 @@ class VerifyJob final : public Job {
   // Of the inputs for which needs_scan() holds. They run one after another.
   std::list<DatasetScan> input_scans_;
   record::Tally input_tally_;
+  // That of the dataset minus those of the scanned inputs.
+  std::uint64_t multiset_hash_difference_ = 0;
   std::optional<record::Tally> tally_;
 };
 

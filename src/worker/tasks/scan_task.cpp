@@ -27,6 +27,7 @@ pb::SectionResult scan_section(TaskRun& run, storage::PartitionReader::Options o
   }
   const std::vector<record::KeyField> fields = record::convert_key_fields(key);
   record::Tally tally;
+  std::uint64_t multiset_hash = 0;
   options.first_record = section.first_content_record();
   options.record_count = section.record_count();
   storage::PartitionReader reader(run.get_context().storage, options, section.content(),
@@ -46,6 +47,9 @@ pb::SectionResult scan_section(TaskRun& run, storage::PartitionReader::Options o
     if (run.get_spec().scan().hashes_order()) {
       tally.ordinal_hash += record::compute_content_hash(buffer.get_bytes(), options.record_size, tally.record_count);
     }
+    if (run.get_spec().scan().hashes_multiset()) {
+      multiset_hash += record::compute_multiset_hash(buffer.get_bytes(), options.record_size);
+    }
     if (section.has_first_ordinal()) {
       tally.add_consecutive(buffer.get_bytes(), options.record_size, section.first_ordinal() + tally.record_count);
     } else {
@@ -56,6 +60,7 @@ pb::SectionResult scan_section(TaskRun& run, storage::PartitionReader::Options o
   pb::SectionResult result;
   result.set_index(section.index());
   *result.mutable_tally() = tally.to_message();
+  result.set_multiset_hash(multiset_hash);
   if (checker) {
     result.set_first_key(checker->get_first_key());
     result.set_last_key(checker->get_last_key());
