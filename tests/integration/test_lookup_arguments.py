@@ -105,3 +105,17 @@ def test_floating_point_value_is_found_by_the_text_that_it_came_from(cluster, la
 def test_trailing_zero_of_an_integer_bound_counts(cluster):
     create_sorted_dataset(cluster, [struct.pack(">f", 33_554_448)], "0:4:float-be")
     assert cluster.get_bytes("sorted", "--from", 33_554_450) == b""
+
+
+@pytest.mark.xfail(strict=True, reason="scientific notation counts as an absent text key")
+def test_unmatched_text_key_in_scientific_notation_is_refused(card_cluster):
+    options = {"stdin_bytes": b"4.1E+07\n", "expected_exit_code": EXIT_INVALID_INPUT}
+    card_cluster.run("get", "sorted", "-", "--keys-from", "-", **options)
+
+
+@pytest.mark.xfail(strict=True, reason="each unmatched line with a leading quote is refused")
+def test_absent_key_is_accepted_if_a_key_of_the_same_form_matches(cluster):
+    create_sorted_dataset(cluster, [b"'s Jacob  "], "0:10")
+    assert cluster.run("get", "sorted", "-", "--keys-from", "-", stdin_bytes=b"'s Jacob\n't Hooft\n").stdout == (
+        b"'s Jacob  "
+    )

@@ -114,3 +114,41 @@ def test_merge_outlasts_a_drain_that_lets_parity_survive_a_rack(start_cluster):
     cluster.throttle_workers("1GB/s")
     cluster.run("wait", "merge")
     assert cluster.run_json("verify", "history")["checksum"] == checksum
+
+
+def start_with_locations(start_cluster, racks, failure_domains=""):
+    cluster = start_cluster(nodes=len(racks), disks=1, memory="64MiB", failure_timeout="3s")
+    cluster.stop()
+    for index, rack in enumerate(racks):
+        cluster.configure("worker", index, rack=rack)
+    for index, failure_domain in enumerate(failure_domains):
+        cluster.configure("worker", index, failure_domain=failure_domain)
+    cluster.start()
+    return cluster
+
+
+@pytest.mark.xfail(strict=True, reason="the previous tolerance is required although the request is lower")
+def test_replacement_may_have_fewer_replicas_while_a_rack_is_down(start_with_history):
+    cluster = start_with_history(6, 2)
+    cluster.run("sort", "history", "history", "--replace", "--replicas", 3)
+    cluster.kill_workers_and_wait(1, 3, 5)
+    cluster.run("repair")
+    cluster.run("sort", "history", "history", "--replace", "--replicas", 2)
+
+
+@pytest.mark.xfail(strict=True, reason="parity has no rack layout for failure domains that span racks")
+def test_merge_succeeds_if_failure_domains_span_racks(start_cluster):
+    cluster = start_with_locations(start_cluster, "aaaaabbbbb", "pqrstpqrst")
+    cluster.run("generate", "history", "--records", 200_000)
+    cluster.run("sort", "history", "history", "--replace")
+
+
+@pytest.mark.xfail(strict=True, reason="a merge during the drain clears keeps_rack_protection")
+def test_rack_protection_returns_after_a_merge_during_a_drain(start_with_history):
+    cluster = start_with_history(7, 2)
+    for action in ("drain", "undrain"):
+        cluster.run("sort", "history", "history", "--replace")
+        for worker in ("worker-1", "worker-3"):
+            cluster.run("nodes", action, worker)
+    cluster.run("repair")
+    assert survives_rack_loss(cluster)
