@@ -27,6 +27,10 @@ One `statx` and about 22 bytes of the marker for each file. `unexport` of a copy
 files were touched stays on a worker that has missed its removal. An export of 0.4.1 has no stored identity, and counts
 as an original. So do files that `cp -p` has overwritten in place.
 
+An independent tester of the connectors, which is a model, showed the touched and the overwritten files. It also showed
+that the catalog keeps the holders of an export that a user has deleted, and forgets them after the `unexport` of a copy
+under the original's name. No fix was tried. Each has an expected failure in `test_export_checks.py`.
+
 ## Tests
 
 `test_export_ownership.py`: `test_returning_worker_keeps_a_restored_copy_in_its_own_root`,

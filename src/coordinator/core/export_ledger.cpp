@@ -92,6 +92,11 @@ std::uint64_t ExportLedger::get_next_attempt() const {
   return std::max<std::uint64_t>(last_attempt_ + 1, term_.environment.get_unix_ms());
 }
 
+// The numbers stay ahead of the clock after a leader whose clock was ahead, so they do not measure the current time.
+std::int64_t ExportLedger::get_max_attempt_of_age(std::int64_t age_ms) const {
+  return age_ms == 0 ? static_cast<std::int64_t>(get_next_attempt()) : term_.environment.get_unix_ms() - age_ms;
+}
+
 std::optional<std::uint64_t> ExportLedger::find_settled_attempt() const {
   const bool is_settled =
       std::ranges::all_of(cleanups_, [](const auto& entry) { return entry.second.record.has_job_ended(); });

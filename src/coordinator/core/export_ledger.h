@@ -32,6 +32,8 @@ class ExportLedger {
   bool has_begun(const std::string& job_id) { return find_running_job(job_id) != cleanups_.end(); }
   // Returns the number that an attempt would get now. It is about the Unix time in milliseconds.
   std::uint64_t get_next_attempt() const;
+  // Returns the highest number of an attempt that is known to be at least `age_ms` old.
+  std::int64_t get_max_attempt_of_age(std::int64_t age_ms) const;
   // Returns the number of the latest attempt, or nothing while the job of any attempt runs.
   std::optional<std::uint64_t> find_settled_attempt() const;
 

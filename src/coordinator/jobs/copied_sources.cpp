@@ -51,8 +51,10 @@ std::size_t count_source_files(const pb::Manifest& manifest) {
 
 // Returns whether `listings` would have `files` if they existed.
 bool is_covered_by_listings(const pb::SourceFiles& files, const TaskOutcomes& listings, const WorkerMap& workers) {
-  const auto is_complete = [](const TaskOutcomes::value_type& entry) {
-    return entry.second.has_succeeded() && !entry.second.report.dataset_result().has_skipped_roots();
+  const auto is_complete = [&](const TaskOutcomes::value_type& entry) {
+    const pb::DatasetTaskResult& result = entry.second.report.dataset_result();
+    return entry.second.has_succeeded() &&
+           (!result.has_skipped_roots() || std::ranges::count(result.complete_roots(), files.import_root()) > 0);
   };
   if (files.worker().empty()) return std::ranges::any_of(listings, is_complete);
   const auto listing = listings.find(files.worker());
@@ -104,18 +106,21 @@ void set_source_files(const pb::ImportRequest& request, const TaskOutcomes& list
     (*manifest.mutable_header()->mutable_source_fingerprints())[worker] = find_latest_ctime_ns(outcome);
     if (is_shared && worker != listings.begin()->first) continue;
     const std::vector<pb::DiskStatus>& disks = workers.at(worker).disks;
-    std::map<std::uint64_t, pb::SourceFiles> files_by_disk_id;
+    std::map<std::pair<std::uint64_t, std::string>, pb::SourceFiles> files_by_location;
     for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
       const bool has_disk = !is_shared && listed.disk_index() < disks.size();
-      pb::SourceFiles& files = files_by_disk_id[has_disk ? disks[listed.disk_index()].disk_id() : 0];
+      const std::string& path = listed.matched_path();
+      const std::string root = path.substr(0, path.size() - listed.relative_path().size());
+      pb::SourceFiles& files = files_by_location[{has_disk ? disks[listed.disk_index()].disk_id() : 0, root}];
       append_fingerprint(compute_file_fingerprint(request, worker, listed), *files.mutable_fingerprints());
       if (request.mode() == pb::ImportRequest::mirrored) {
         append_fingerprint(compute_fingerprint(listed.relative_path()), *files.mutable_path_fingerprints());
       }
     }
-    for (auto& [disk_id, files] : files_by_disk_id) {
+    for (auto& [location, files] : files_by_location) {
       if (!is_shared) files.set_worker(worker);
-      files.set_disk_id(disk_id);
+      files.set_disk_id(location.first);
+      files.set_import_root(location.second);
       *manifest.add_source_files() = std::move(files);
     }
   }

@@ -1,5 +1,6 @@
 #include "coordinator/jobs/export_job.h"
 
+#include "coordinator/jobs/export_space.h"
 #include "coordinator/jobs/export_steps.h"
 #include "coordinator/jobs/sections.h"
 #include "coordinator/tasks/retry_budget.h"
@@ -33,7 +34,7 @@ class ExportJob final : public Job {
     // A worker may have returned with other disk indexes.
     dataset_ = context_.get_input(dataset_->header().name());
     select_participants();
-    assign_writers();
+    assign_writers(list_writers());
     written_paths_.clear();
     reset_export_task(context_, ledger_, task_);
     run_step(pb::ExportTask::inspect, &ExportJob::prepare_directories);
@@ -62,14 +63,37 @@ class ExportJob final : public Job {
   }
 
   // The sections of a worker that is draining or cannot write are read over the network by the others.
-  void assign_writers() {
+  std::vector<std::string> list_writers() const {
     std::vector<std::string> writers = participants_;
     std::erase_if(writers, [this](const std::string& worker) {
       return failed_writers_.contains(worker) || context_.get_workers().at(worker).is_draining;
     });
-    if (writers.empty()) writers = participants_;
+    return writers.empty() ? participants_ : writers;
+  }
+
+  void assign_writers(const std::vector<std::string>& writers) {
     assignment_ = assign_sections(dataset_, list_sections(*dataset_, context_.get_workers()), context_.get_workers(),
                                   {writers.begin(), writers.end()});
+  }
+
+  // Leaves out the writers whose roots lack space. Throws InsufficientSpaceError if none is left.
+  void reserve_space(const TaskOutcomes& inspections) {
+    std::vector<std::string> writers = list_writers();
+    std::string first_shortage;
+    while (true) {
+      // The reservations of others include what they have written, which must not fail a job that has been admitted.
+      const ExportSpacePlan plan =
+          plan_export_space(context_, assignment_, dataset_->header().record_size(), inspections,
+                            /*subtracts_reservations=*/!ledger_.has_begun(context_.get_job_id()));
+      if (plan.shortages.empty()) {
+        return context_.reserve_space(
+            context_.get_space_ledger().limit_to_available_space(context_.get_job_id(), plan.requirement));
+      }
+      if (first_shortage.empty()) first_shortage = plan.shortages.begin()->second;
+      std::erase_if(writers, [&](const std::string& worker) { return plan.shortages.contains(worker); });
+      if (writers.empty()) throw InsufficientSpaceError("not enough space in the export roots: {}", first_shortage);
+      assign_writers(writers);
+    }
   }
 
   void run_step(pb::ExportTask::Step step, Continuation on_success) {
@@ -106,6 +130,7 @@ class ExportJob final : public Job {
 
   void prepare_directories(const TaskOutcomes& outcomes) {
     refuse_imported_export_files(context_, task_, outcomes);
+    reserve_space(outcomes);
     inspected_parts_ = list_export_parts(outcomes);
     begin_export_attempt(ledger_, outcomes, task_);
     run_step(pb::ExportTask::prepare, &ExportJob::write_files);
@@ -122,6 +147,7 @@ class ExportJob final : public Job {
 
   // Throws ProofError if the written records are not the dataset's.
   void check_files(const TaskOutcomes& outcomes) {
+    context_.reserve_space({});
     record::Tally tally;
     std::uint64_t file_count = 0;
     for (const auto& [worker, outcome] : outcomes) {

@@ -33,8 +33,8 @@ class UnexportJob final : public Job {
     task_.set_directory(request_.directory());
     reset_export_task(context_, ledger_, task_);
     if (request_.has_older_than_seconds()) {
-      task_.set_max_unix_ms(static_cast<std::int64_t>(ledger_.get_next_attempt()) -
-                            static_cast<std::int64_t>(request_.older_than_seconds() * 1e3));
+      task_.set_max_unix_ms(
+          ledger_.get_max_attempt_of_age(static_cast<std::int64_t>(request_.older_than_seconds() * 1e3)));
     }
     run_step(pb::ExportTask::inspect, std::bind_front(&UnexportJob::remove_exports, this));
   }

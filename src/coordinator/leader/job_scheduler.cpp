@@ -93,6 +93,9 @@ void JobScheduler::sort_by_rank() {
       for (const auto& [later_prefix, later_job] : later_jobs_by_prefix) {
         const bool may_be_removed = later_job->get_request().has_unexport() && have_same_name(prefix, later_prefix);
         if (!may_overlap(prefix, later_prefix) && !may_be_removed) continue;
+        // An export that has not begun is too recent for such an unexport in either order.
+        const bool selects_by_age = later_job->get_request().unexport().older_than_seconds() > 0;
+        if (selects_by_age && prefix != later_prefix && (*job)->is_waiting_for_input()) continue;
         earlier_exports_[later_job] = *job;
         rank = std::max(rank, ranks_.at(later_job));
       }

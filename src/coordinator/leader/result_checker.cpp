@@ -34,11 +34,12 @@ bool has_other_expectation(const pb::ImportRequest& earlier, const pb::ImportReq
 Reason check_listing_failures(const TaskOutcomes& outcomes, const WorkerMap& workers) {
   for (const auto& [worker, outcome] : outcomes) {
     const pb::TaskFailure& failure = outcome.report.failure();
-    if (failure.is_loss() && workers.contains(worker) && workers.at(worker).is_live) {
-      throw UnavailableError("worker {} has restarted before it listed the input of the earlier import", worker);
-    }
-    if (outcome.report.state() != pb::TaskReport::failed || failure.cause() != pb::TaskFailure::permanent) continue;
+    if (outcome.has_succeeded()) continue;
     const std::string message = attribute_error(worker, failure.error().message());
+    if (outcome.report.state() != pb::TaskReport::failed || failure.cause() != pb::TaskFailure::permanent) {
+      if (!workers.contains(worker) || !workers.at(worker).is_live) continue;
+      throw UnavailableError("the input of the earlier import has not been listed: {}", message);
+    }
     if (static_cast<ErrorCode>(failure.error().code()) == ErrorCode::kInvalidInput)
       return "its input has changed: " + message;
     throw RefusedError("the input of the earlier import cannot be checked: {}", message);
@@ -197,6 +198,10 @@ Reason ResultChecker::check_catalog(const pb::JobRecord& job, const pb::JobReque
     // A result outlives the removal of its input, but a verification does not.
     if (!datasets.has_name(name) && earlier_request.has_verify())
       return fmt::format("dataset {} has been removed", name);
+    if (earlier_request.has_verify() &&
+        datasets.get_by_name(name)->get_condition(cluster_.membership).health == pb::DatasetStatus::unavailable) {
+      return fmt::format("dataset {} is unavailable", name);
+    }
     const bool is_replaced = datasets.has_name(name)
                                  ? datasets.get_by_name(name)->get_id() != dataset_id &&
                                        datasets.get_by_name(name)->get_id() != job.output_dataset_id()

@@ -112,7 +112,7 @@ ExportDirectory::Entries ExportDirectory::list_entries() const {
   const std::optional<CurrentMarker> marker = find_current_marker(path_);
   Entries entries;
   for (std::string& name : list_names(path_)) {
-    if (name.starts_with('_') || name.starts_with('.')) continue;
+    if ((name.starts_with('_') && name != "_temporary") || name.starts_with('.')) continue;
     const mode_t type = io::get_entry_type(path_ / name);
     if (type == 0) continue;
     const bool is_exported = type == S_IFREG && marker && marker->owns_file(name);
@@ -159,11 +159,30 @@ pb::DatasetTaskResult ExportDirectory::list_completed_files() const {
   pb::DatasetTaskResult result;
   if (!marker_file || !marker || marker->job_id() != task_->marker().job_id()) return result;
   result.set_export_record_size(marker->record_size());
+  const std::uint64_t expected_fingerprint = marker->identity().mtime_fingerprint();
+  if (expected_fingerprint != 0 && read_export_identity(path_, *marker).mtime_fingerprint() != expected_fingerprint) {
+    return result;
+  }
   for (const std::string& name : marker->file_names()) {
     const std::optional<pb::ImportedFile> file = describe_file(path_ / name);
     if (file && file->mtime_ns() <= marker_file->mtime_ns()) *result.add_export_files() = *file;
   }
   return result;
+}
+
+std::uint64_t ExportDirectory::count_reclaimable_bytes() const {
+  std::uint64_t byte_count = 0;
+  const auto add_files = [&](const fs::path& directory, const std::vector<std::string>& names) {
+    for (const std::string& name : names)
+      byte_count += describe_file(directory / name).value_or(pb::ImportedFile()).size();
+  };
+  if (!find_confirmed_marker()) add_files(path_, list_entries().exported_names);
+  for (const std::string& name : list_names(path_)) {
+    if (parse_staging_name(name) && io::get_entry_type(path_ / name) == S_IFDIR) {
+      add_files(path_ / name, list_names(path_ / name));
+    }
+  }
+  return byte_count;
 }
 
 std::optional<std::uint64_t> ExportDirectory::hash_contents() const {

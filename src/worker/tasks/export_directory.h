@@ -45,6 +45,8 @@ class ExportDirectory {
   pb::DatasetTaskResult inspect() const;
   // Lists the unmodified files of the export that the task's job has completed. Changes nothing.
   pb::DatasetTaskResult list_completed_files() const;
+  // Returns the size of the files of unsuccessful attempts, which an attempt removes before it writes.
+  std::uint64_t count_reclaimable_bytes() const;
   // Returns a hash of the marker and the names, or nothing if the directory holds no records, staged or published.
   std::optional<std::uint64_t> hash_contents() const;
 
@@ -70,7 +72,7 @@ class ExportDirectory {
   void remove_backups() const;
 
  private:
-  // The sorted names that do not begin with '_' or '.'.
+  // The sorted names that do not begin with '_' or '.', and _temporary, in which Hadoop and Spark write.
   struct Entries {
     std::vector<std::string> exported_names;
     std::vector<std::string> foreign_names;

@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 struct EntryIdentity {
   std::uint64_t fingerprint = 0;
   std::uint64_t birth_time_ns = 0;
+  std::uint64_t mtime_ns = 0;
 };
 
 std::uint64_t convert_to_nanoseconds(const statx_timestamp& time) {
@@ -34,7 +35,7 @@ std::optional<EntryIdentity> read_entry_identity(const fs::path& path) {
       (status.stx_mask & STATX_BTIME) != 0 ? convert_to_nanoseconds(status.stx_btime) : 0;
   const std::uint64_t mtime_ns = S_ISDIR(status.stx_mode) ? 0 : convert_to_nanoseconds(status.stx_mtime);
   return EntryIdentity{compute_fingerprint(fmt::format("{} {} {}", status.stx_ino, birth_time_ns, mtime_ns)),
-                       birth_time_ns};
+                       birth_time_ns, mtime_ns};
 }
 
 }  // namespace
@@ -47,8 +48,11 @@ pb::ExportMarker::Identity read_export_identity(const fs::path& directory, const
   identity.add_fingerprints(directory_identity->fingerprint);
   for (const std::string& name : marker.file_names()) {
     if (!storage::is_export_file_name(name)) continue;
-    if (const auto file_identity = read_entry_identity(directory / name))
-      identity.add_fingerprints(file_identity->fingerprint);
+    const std::optional<EntryIdentity> file_identity = read_entry_identity(directory / name);
+    if (!file_identity) continue;
+    identity.add_fingerprints(file_identity->fingerprint);
+    identity.set_mtime_fingerprint(
+        compute_fingerprint(fmt::format("{} {}", name, file_identity->mtime_ns), identity.mtime_fingerprint()));
   }
   return identity;
 }

@@ -40,6 +40,27 @@ pb::DatasetTaskResult make_skip_result(const std::string& reason) {
   return result;
 }
 
+struct DirectorySpace {
+  std::uint64_t file_system_id = 0;
+  std::uint64_t available_bytes = 0;
+  std::uint64_t reclaimable_bytes = 0;
+};
+
+// Returns nothing if the file system reports no size. The directory need not exist.
+std::optional<DirectorySpace> measure_space(const ExportDirectory& directory) {
+  // First, so that no file is missed that a cleanup removes meanwhile.
+  const std::uint64_t reclaimable_bytes = directory.count_reclaimable_bytes();
+  fs::path path = directory.get_path();
+  struct stat status {};
+  while (io::get_file_system().stat(path, status) != 0) {
+    if (errno != ENOENT) return std::nullopt;
+    path = path.parent_path();
+  }
+  const io::SpaceBytes space = io::get_space_bytes(path);
+  if (space.total == 0) return std::nullopt;
+  return DirectorySpace{io::convert_status(status).file_system_id, space.available, reclaimable_bytes};
+}
+
 // Runs one step of an export on all directories of this worker. Its system calls run on the queues of the roots, in
 // functions that own what they use.
 class ExportStep {
@@ -80,7 +101,9 @@ class ExportStep {
   void run(const std::stop_token& stop) {
     switch (task_.step()) {
       case pb::ExportTask::inspect:
-        return visit_directories(std::mem_fn(&ExportDirectory::inspect));
+        visit_directories(std::mem_fn(&ExportDirectory::inspect));
+        if (task_.mode() != pb::ExportTask::unexport) record_available_space();
+        return;
       case pb::ExportTask::check:
         return visit_directories(std::mem_fn(&ExportDirectory::list_completed_files));
       case pb::ExportTask::prepare:
@@ -139,6 +162,18 @@ class ExportStep {
     for (const fs::path& root : run_.get_context().export_roots) {
       if (storage::is_within_directory(path, root))
         result.add_resolved_export_directories(path.lexically_relative(root));
+    }
+    run_.add_result(result);
+  }
+
+  // Records nothing if the space of any directory is unknown.
+  void record_available_space() {
+    pb::DatasetTaskResult result;
+    auto& available_bytes = *result.mutable_export_available_bytes();
+    for (const ExportDirectory& directory : directories_) {
+      const std::optional<DirectorySpace> space = call_in_directory(directory, measure_space);
+      if (!space) return;
+      available_bytes.insert({space->file_system_id, space->available_bytes}).first->second += space->reclaimable_bytes;
     }
     run_.add_result(result);
   }

@@ -1,3 +1,4 @@
+#include <set>
 
 #include "io/paths.h"
 #include "io/small_file.h"
@@ -85,23 +86,42 @@ const io::Disk* find_missing_disk(const io::DiskSet& disks, const storage::RootC
   return find_failed_disk_of_root(disks, root);
 }
 
-// Leaves out the roots that no pattern can reach, because each begins with the path of another root.
-std::vector<std::string> describe_unmounted_roots(const TaskRun& run, const storage::RootCalls& calls) {
+std::vector<std::string> describe_unmounted_roots(const TaskRun& run, const storage::RootCalls& calls,
+                                                  const std::set<std::filesystem::path>& roots,
+                                                  const RootCallback& record_skip) {
   std::vector<std::string> failures;
-  const PathList& roots = calls.get_roots();
   for (const std::filesystem::path& root : roots) {
-    const auto may_reach_root = [&](const std::string& glob) {
-      const std::size_t root_index = calls.find_root_index(glob);
-      return root_index == roots.size() || storage::is_within_directory(root, roots[root_index]);
-    };
-    if (std::ranges::none_of(run.get_spec().list().globs(), may_reach_root)) continue;
     try {
       run.get_context().require_mounted_root(calls, root);
     } catch (const IoError& error) {
+      if (record_skip) record_skip(root);
       failures.emplace_back(error.what());
     }
   }
   return failures;
+}
+
+void add_disk_failures(const TaskRun& run, const storage::RootCalls& calls, const RootCallback& record_skip,
+                       pb::DatasetTaskResult& result) {
+  for (const std::filesystem::path& root : run.get_context().import_roots) {
+    const io::Disk* disk = find_missing_disk(*run.get_context().disks, calls, root);
+    if (disk == nullptr) continue;
+    if (record_skip) record_skip(root);
+    result.add_import_root_failures(
+        fmt::format("import root {:?} may lack files, because disk {:?} has failed or is not mounted", root.string(),
+                    disk->get_directory().string()));
+  }
+}
+
+void set_complete_roots(const PathList& roots, const std::set<std::filesystem::path>& skipped_roots,
+                        pb::DatasetTaskResult& result) {
+  result.set_has_skipped_roots(true);
+  for (const std::filesystem::path& root : roots) {
+    const auto overlaps_root = [&](const std::filesystem::path& skipped_root) {
+      return storage::is_within_directory(root, skipped_root) || storage::is_within_directory(skipped_root, root);
+    };
+    if (std::ranges::none_of(skipped_roots, overlaps_root)) result.add_complete_roots(root / "");
+  }
 }
 
 bool is_readable_file(const storage::RootCalls& calls, const std::string& path) {
@@ -195,11 +215,14 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   pb::DatasetTaskResult result;
   std::size_t file_count = 0;
   std::size_t listing_size = 0;
-  std::function<void()> record_skip;
+  std::set<std::filesystem::path> entered_roots;
+  const auto record_entry = [&](const std::filesystem::path& root) { entered_roots.insert(root); };
+  std::set<std::filesystem::path> skipped_roots;
+  RootCallback record_skip;
   if (task.skips_unusable_roots()) {
-    record_skip = [&] {
+    record_skip = [&](const std::filesystem::path& root) {
       const MutexLock lock(mutex);
-      result.set_has_skipped_roots(true);
+      skipped_roots.insert(root);
     };
   }
   const std::size_t thread_count = kThreadsPerDisk * run.get_context().disks->get_disk_count();
@@ -209,12 +232,15 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     try {
       *entry.add_listed_files() = describe_match(run, match, layout, exports);
       add_content_fingerprint(run, *entry.mutable_listed_files(0)->mutable_file(), stop);
-    } catch (const Error&) {
+    } catch (const Error& error) {
       // The producer may delete a file at any time, so only a check after the error tells it from a malformed one.
-      if (!record_skip || is_readable_file(calls, match.path)) throw;
-      const std::optional<pb::ListedFile> listed = describe_unreadable_file(calls, match.path);
-      record_skip();
+      if (!record_skip) throw;
+      const bool is_readable = is_readable_file(calls, match.path);
+      if (is_readable && dynamic_cast<const IoError*>(&error) == nullptr) throw;
+      std::optional<pb::ListedFile> listed = describe_unreadable_file(calls, match.path);
+      record_skip(*match.root);
       if (!listed) return std::string();
+      if (is_readable) add_content_fingerprint(run, *listed->mutable_file(), stop);
       entry.Clear();
       *entry.add_listed_files() = *listed;
     }
@@ -232,7 +258,7 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   };
   for (int index = 0; index < task.globs_size(); ++index) {
     const std::vector<GlobMatch> matches = match_glob(task.globs(index), calls, *result.mutable_skipped(), stop,
-                                                      reserve_memory, task.path_prefixes(), record_skip);
+                                                      reserve_memory, task.path_prefixes(), record_skip, record_entry);
     // Each thread takes consecutive matches, which lie on one disk.
     std::vector<std::string> parts(std::min(matches.size(), thread_count));
     const auto list_part = [&](std::size_t part, const std::stop_token& thread_stop) {
@@ -247,18 +273,11 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     run_in_parallel(parts.size(), parts.size(), list_part, stop);
     for (std::string& part : parts) *result.mutable_serialized_listing() += std::string(std::move(part));
   }
-  for (const std::filesystem::path& root : run.get_context().import_roots) {
-    const io::Disk* disk = find_missing_disk(*run.get_context().disks, calls, root);
-    if (disk == nullptr) continue;
-    if (record_skip) record_skip();
-    result.add_import_root_failures(
-        fmt::format("import root {:?} may lack files, because disk {:?} has failed or is not mounted", root.string(),
-                    disk->get_directory().string()));
-  }
-  for (std::string& failure : describe_unmounted_roots(run, calls)) {
-    if (record_skip) record_skip();
+  add_disk_failures(run, calls, record_skip, result);
+  for (std::string& failure : describe_unmounted_roots(run, calls, entered_roots, record_skip)) {
     result.add_unmounted_root_failures(std::move(failure));
   }
+  if (!skipped_roots.empty()) set_complete_roots(calls.get_roots(), skipped_roots, result);
   run.add_result(result);
 }
 

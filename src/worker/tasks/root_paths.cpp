@@ -115,6 +115,7 @@ class RootWalker {
   struct Result {
     std::vector<std::string> paths;
     pb::SkippedPaths skipped;
+    std::set<fs::path> entered_roots;
     // An IoError that has ended the walk.
     std::exception_ptr error;
   };
@@ -156,6 +157,7 @@ class RootWalker {
     if (depth == kMaxDirectoryDepth) {
       throw InvalidInputError("directory {:?} exceeds max_depth={}", path.string(), kMaxDirectoryDepth);
     }
+    record_entered_roots(io::resolve_existing_prefix(path));
     const bool is_literal = !pattern.empty() && !has_wildcard(pattern.front());
     // An IoError would stand for an unusable root, which a repeated import skips.
     if (path != root_ && io::get_file_system().access(path, is_literal ? X_OK : R_OK | X_OK) != 0 && errno == EACCES) {
@@ -170,6 +172,12 @@ class RootWalker {
       } else {
         visit(path / name, pattern.subspan(pattern.empty() ? 0 : 1), depth + 1);
       }
+    }
+  }
+
+  void record_entered_roots(const fs::path& resolved_directory) {
+    for (const fs::path& root : request_.roots) {
+      if (storage::is_within_directory(resolved_directory, root)) result_.entered_roots.insert(root);
     }
   }
 
@@ -232,12 +240,14 @@ class RootWalker {
 class GlobWalker {
  public:
   GlobWalker(GlobRequest request, const storage::RootCalls& calls, pb::SkippedPaths& skipped,
-             const MemoryCallback& reserve_memory, const std::function<void()>& on_unusable_root)
+             const MemoryCallback& reserve_memory, const RootCallback& on_unusable_root,
+             const RootCallback& on_entered_root)
       : request_(std::move(request)),
         calls_(calls),
         skipped_(skipped),
         memory_(std::make_shared<MemoryRelay>(reserve_memory)),
-        on_unusable_root_(on_unusable_root) {}
+        on_unusable_root_(on_unusable_root),
+        on_entered_root_(on_entered_root) {}
   GlobWalker(const GlobWalker&) = delete;
   GlobWalker& operator=(const GlobWalker&) = delete;
   ~GlobWalker() { memory_->disconnect(); }
@@ -254,10 +264,11 @@ class GlobWalker {
           });
       for (std::string& match : result.paths) matches_.push_back({std::move(match), &root});
       storage::merge_skipped_paths(skipped_, result.skipped, "");
+      if (on_entered_root_) std::ranges::for_each(result.entered_roots, on_entered_root_);
       if (result.error) std::rethrow_exception(result.error);
     } catch (const IoError&) {
       if (!on_unusable_root_) throw;
-      on_unusable_root_();
+      on_unusable_root_(root);
     }
   }
 
@@ -268,7 +279,8 @@ class GlobWalker {
   const storage::RootCalls& calls_;
   pb::SkippedPaths& skipped_;
   const std::shared_ptr<MemoryRelay> memory_;
-  const std::function<void()>& on_unusable_root_;
+  const RootCallback& on_unusable_root_;
+  const RootCallback& on_entered_root_;
   std::vector<GlobMatch> matches_;
 };
 
@@ -348,9 +360,10 @@ void require_path_prefix(const fs::path& resolved_path, const PathList& roots, c
 std::vector<GlobMatch> match_glob(const std::string& pattern, const storage::RootCalls& calls,
                                   pb::SkippedPaths& skipped, const std::stop_token& stop,
                                   const MemoryCallback& reserve_memory, const PathPrefixes& prefixes,
-                                  const std::function<void()>& on_unusable_root) {
+                                  const RootCallback& on_unusable_root, const RootCallback& on_entered_root) {
   const PathList& roots = calls.get_roots();
-  GlobWalker walker({pattern, roots, prefixes, stop}, calls, skipped, reserve_memory, on_unusable_root);
+  GlobWalker walker({pattern, roots, prefixes, stop}, calls, skipped, reserve_memory, on_unusable_root,
+                    on_entered_root);
   try {
     walk_roots(walker, pattern, roots);
   } catch (const IoError& error) {

@@ -31,6 +31,8 @@ struct GlobMatch {
 // Called before that many more bytes of heap memory are used.
 using MemoryCallback = std::function<void(std::size_t size)>;
 
+using RootCallback = std::function<void(const std::filesystem::path& root)>;
+
 // Returns whether `path`, with its symbolic links resolved, is one of `roots` or lies below one. It need not exist.
 bool is_below_roots(const std::filesystem::path& path, const PathList& roots);
 
@@ -45,10 +47,11 @@ void require_path_prefix(const std::filesystem::path& resolved_path, const PathL
 // or '.', and add them to `skipped`. Throws InvalidInputError for a match that cannot be read, is unfinished, is
 // neither file nor directory, leaves the roots through a symbolic link or is not UTF-8, and above kMaxMatchCount
 // matches. Throws CancelledError, and RefusedError for a symbolic link that leaves `prefixes`. If `on_unusable_root` is
-// set, a root that is missing or cannot be read causes a call of it instead of an error.
+// set, a root that is missing or cannot be read causes a call of it instead of an error. `on_entered_root` is called
+// for each root that the walk enters, also through a symbolic link.
 std::vector<GlobMatch> match_glob(
     const std::string& pattern, const storage::RootCalls& calls, pb::SkippedPaths& skipped, const std::stop_token& stop,
     const MemoryCallback& reserve_memory = [](std::size_t) {}, const PathPrefixes& prefixes = {},
-    const std::function<void()>& on_unusable_root = {});
+    const RootCallback& on_unusable_root = {}, const RootCallback& on_entered_root = {});
 
 }  // namespace pipesort::worker

@@ -1,0 +1,90 @@
+"""An unusable root or directory affects only the imports, and the files, that depend on it."""
+
+import pytest
+
+from harness.corruption import create_mapped_file
+from harness.disk_images import use_disk_images
+from harness.exports import restart_with_permission_checks, restart_with_roots
+from harness.program import EXIT_FAILED, EXIT_REFUSED
+from harness.records import make_records
+from harness.waiting import wait_until
+
+RECORDS = make_records(300)
+IMPORT = ["import", "raw", "--glob", "*/part", "--parity", "--job-id", "import"]
+
+
+def import_files(cluster):
+    paths = [cluster.write_import_file(index, 0, "night/part", RECORDS) for index in range(3)]
+    cluster.run(*IMPORT)
+    return paths
+
+
+def test_withdrawn_file_is_noticed_beside_a_missing_root(start_cluster):
+    cluster = start_cluster(nodes=3, disks=2)
+    import_files(cluster)[0].unlink()
+    (cluster.list_disks(0)[1] / "import").rmdir()
+    assert "are gone" in cluster.run(*IMPORT, expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_correction_is_noticed_on_a_worker_without_a_usable_disk(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1)
+    restart_with_roots(cluster, lambda index: [cluster.directory / f"root-{index}"])
+    path = cluster.directory / "root-0/night/part"
+    path.parent.mkdir()
+    path.write_bytes(RECORDS)
+    cluster.run(*IMPORT)
+    cluster.list_disks(0)[0].rename(cluster.directory / "unmounted")
+    wait_until(lambda: cluster.list_nodes()["worker-0"]["disks"][0]["failure"], "the disk has failed")
+    cluster.run(*IMPORT)
+    path.write_bytes(RECORDS[:1000])
+    assert "changed on worker worker-0" in cluster.run(*IMPORT, expected_exit_code=EXIT_REFUSED).stderr
+
+
+@pytest.mark.parametrize("pattern, exit_code", [("in/*/part", EXIT_FAILED), ("i?/a/part", 0)])
+def test_unmounted_root_fails_only_a_pattern_that_enters_it(start_cluster, pattern, exit_code):
+    cluster = start_cluster(nodes=1, disks=1)
+    roots = [cluster.directory / name for name in ("in", "volume")]
+    restart_with_roots(cluster, lambda _: roots)
+    (roots[0] / "a").mkdir()
+    (roots[0] / "b").symlink_to(roots[1])
+    for name in "ab":
+        (roots[0] / name / "part").write_bytes(RECORDS)
+    with use_disk_images(cluster, roots[1:]) as [image]:
+        image.unmount()
+        cluster.run("import", "raw", "--glob", cluster.directory / pattern, expected_exit_code=exit_code)
+
+
+@pytest.mark.xfail(strict=True, reason="a worker remembers no mount point below a root")
+def test_unmounted_volume_below_a_root_is_no_empty_directory(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    paths = [cluster.write_import_file(0, 0, f"{name}/part", RECORDS) for name in "ab"]
+    with use_disk_images(cluster, [paths[1].parent]) as [image]:
+        image.unmount()
+        cluster.run("import", "raw", "--glob", "*/part", expected_exit_code=EXIT_FAILED)
+
+
+@pytest.mark.xfail(strict=True, reason="a rerun skips an unreadable root, but no unreadable directory below one")
+@pytest.mark.parametrize("is_root", [True, False], ids=["root", "unrelated-directory"])
+def test_unreadable_directory_fails_a_rerun_only_if_it_has_input(start_cluster, is_root):
+    cluster = start_cluster(nodes=3, disks=1)
+    restart_with_permission_checks(cluster)
+    path = import_files(cluster)[0]
+    if is_root:
+        path.write_bytes(RECORDS[:1000])
+    directory = path.parents[1] / ("" if is_root else "private")
+    directory.mkdir(exist_ok=True)
+    directory.chmod(0)
+    exit_code = cluster.run(*IMPORT, expected_exit_code=None).exit_code
+    directory.chmod(0o700)
+    assert (exit_code != 0) == is_root
+
+
+@pytest.mark.xfail(strict=False, reason="a shared file on a tmpfs is compared without its content")
+def test_repeated_shared_import_notices_a_mapped_write(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1)
+    restart_with_roots(cluster, lambda _: [cluster.directory / "shared"])
+    (cluster.directory / "shared/night").mkdir()
+    with create_mapped_file(cluster.directory / "shared/night/part", RECORDS) as mapping:
+        cluster.run(*IMPORT, "--shared")
+        mapping[5000] ^= 1
+        cluster.run(*IMPORT, "--shared", expected_exit_code=EXIT_REFUSED)
