@@ -30,3 +30,11 @@ def test_history_is_exact_under_lasting_faults(tmp_path, combination):
 def test_large_sorts_with_priorities_starve_no_job(tmp_path):
     combination = replace(LONG_RUN_COMBINATIONS[0], is_shared=True)
     assert not list_violations(record_combination(tmp_path / f"seed-{SEED}", combination, SEED, FAULT_COUNT))
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(FAULT_COUNT <= SHORT_RUN_FAULT_COUNT, reason="only in long runs")
+@pytest.mark.xfail(strict=False, reason="each failover restarts the step of a repair, and other jobs wait behind it")
+def test_repair_over_a_very_slow_link_ends_despite_failovers(tmp_path):
+    combination = replace(COMBINATIONS[-1], slow_link_bandwidth="300kB/s")
+    assert not list_violations(record_combination(tmp_path / f"seed-{SEED}", combination, SEED, FAULT_COUNT))
