@@ -83,7 +83,8 @@ void run_scan_task(TaskRun& run, const std::stop_token& stop) {
       pb::DatasetTaskResult result;
       pb::SectionResult& scanned = *result.add_sections();
       // A scrub skips only a whole partition that it has found to have this tally.
-      const pb::Tally& expected = *scanned.mutable_tally() = section->content().tally();
+      const pb::Tally& expected = section->content().tally();
+      *scanned.mutable_tally() = expected;
       scanned.set_index(section->index());
       run.run_scrub_check(storage::ScrubLog::Check::kRecords, compute_fingerprint(section->SerializeAsString()), [&] {
         scanned =
