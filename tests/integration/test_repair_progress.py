@@ -6,6 +6,7 @@ import subprocess
 import pytest
 from harness.api import Api
 from harness.corruption import corrupt_file, flip_byte
+from harness.exports import count_started_tasks, wait_for_tasks
 from harness.program import EXIT_FAILED
 from harness.records import assert_same_records, make_records
 from harness.small_disks import use_small_disks
@@ -180,20 +181,22 @@ def test_new_leader_continues_the_record_check_of_a_scrub(cluster):
     cluster.put_bytes("input", RECORDS)
     cluster.run("sort", "input", "data", "--parity")
     cluster.run("rm", "input")
-    scrub_bytes = count_read_bytes(cluster.run_json("repair", "--scrub"))
+    cluster.run("repair", "--scrub", "--job-id", "reference")
+    # The last task of each worker checks records. bytes_read cannot identify that step, because it omits the reads that
+    # a worker serves to its peers after its own last report.
+    task_counts = [count_started_tasks(cluster, node_index, "reference") for node_index in range(3)]
     cluster.throttle(3, 0, "400kB/s")
     cluster.run("repair", "--scrub", "--job-id", "scrub", "--detach")
-
-    def has_checked_records(status):
-        return status["state"] == "succeeded" or count_read_bytes(status) > scrub_bytes - 0.75 * len(RECORDS)
-
-    cluster.wait_for_status("scrub", has_checked_records, "the fast workers have checked their records")
+    wait_until(lambda: count_started_tasks(cluster, 0, "scrub") == task_counts[0], "the record check has started")
+    cluster.wait_for_status("scrub", lambda status: status["progress"] > 0.7, "3 of 4 partitions have been read")
+    for node_index, task_count in enumerate(task_counts):
+        wait_for_tasks(cluster, node_index, "scrub", task_count - 1)
     cluster.throttle(3, 0, BLOCKING_BANDWIDTH)
     cluster.restart("coordinator", 0)
     if cluster.run_json("status", "scrub")["state"] == "succeeded":
         pytest.skip("the scrub has ended before the failover")
     cluster.throttle(3, 0, "1GB/s")
-    assert count_read_bytes(cluster.run_json("wait", "scrub")) < len(RECORDS)
+    assert count_read_bytes(cluster.run_json("wait", "scrub")) < len(RECORDS) / 2
 
 
 def test_next_scrub_reads_all_files_again(cluster):
