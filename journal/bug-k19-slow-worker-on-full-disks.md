@@ -16,6 +16,6 @@ The planning of that round therefore counts the discarded runs too.
 `SlowMemberTest.ReservationSufficesToLeaveAWorkerOut`, whose scenario asserted the opposite before.
 `WorkerStaysIfTheOthersLackSpace` and `WorkerLeavesIfTheOthersHaveJustEnoughSpace` differ by one byte on each disk.
 
-**Failed.** The chaos combination `full_disks` got its slow link of 300 kB/s back, and failed `check_termination` with two seeds.
-Jobs waited for two minutes behind a repair, while the leader changed every 20 s. It has the 3 MB/s of 0.4.1 again, and the slower
-link is the expected failure `test_repair_over_a_very_slow_link_ends_despite_failovers`.
+**Failed.** The chaos combination `full_disks` got its slow link of 300 kB/s back, then failed `check_termination`, and the link
+was blamed. It failed again with 3 MB/s, and its short form slows no link at all. The cause of that failure was
+[a job that waited for a put behind it](bug-job-waits-for-a-put-behind-it.md).

@@ -1,11 +1,12 @@
 """put and generate with parity, on disks with little space and with a worker that is cut off from its peers."""
 
 from contextlib import closing, contextmanager
+from pathlib import Path
 
 import pytest
 
 from harness.network import Network
-from harness.puts import start_stream_put
+from harness.puts import start_parity_put, start_stream_put
 from harness.records import assert_same_records, make_records
 from harness.small_disks import resize_disk, use_small_disks
 from harness.waiting import wait_until
@@ -94,6 +95,31 @@ def test_put_succeeds_after_a_later_job_has_taken_the_space_of_its_second_replic
         assert "second_replicas_released" in cluster.run_json("status", "stream")["counters"]
         cluster.kill_workers_and_wait(0, 1)
         assert_same_records(cluster.get_bytes("stream"), RECORDS * 7)
+
+
+@pytest.mark.parametrize("record_count, expected_state", [(2_450_000, "succeeded"), (3_000_000, "failed")])
+def test_put_encodes_before_an_earlier_job_that_waits_for_its_second_replicas(
+    start_cluster, tmp_path, record_count, expected_state
+):
+    """The put leaves 240 MB before its encoding, and 266 MB after it. Only the blocker uses worker 8."""
+    cluster = start_cluster(nodes=9, disks=1, memory="64MiB", disk_bandwidth="500MB/s")
+    (tmp_path / "records").write_bytes(RECORDS * 4)
+    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(8)], 40_000_000):
+        resize_disk(cluster.list_disks(8)[0], 3_000_000)
+        wait_until(lambda: sum_available_bytes(cluster) < 330_000_000, "worker 8 has reported its size")
+        cluster.throttle_workers("5kB/s", [8])
+        for name, count in (("blocker", 150_000), ("earlier", record_count)):
+            cluster.run("generate", name, "--records", count, "--replicas", 1, "--job-id", name, "--detach")
+        put = start_parity_put(cluster, "input", tmp_path / "records", "put")
+        wait_until(lambda: sum_available_bytes(cluster) < 230_000_000, "the workers have reported all files")
+        cluster.run("cancel", "blocker")
+        cluster.throttle_workers("500MB/s", [8])
+        cluster.run("wait", "earlier", expected_exit_code=None)
+        put.wait()
+        assert cluster.run_json("status", "earlier")["state"] == expected_state
+        log = Path(cluster.get_process("coordinator", 0)["log"]).read_text()
+        assert log.index('"job_succeeded","job_id":"put"') < log.index(f'"job_{expected_state}","job_id":"earlier"')
+        assert_same_records(cluster.get_bytes("input"), RECORDS * 4)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the allocations of a put do not survive a failover")

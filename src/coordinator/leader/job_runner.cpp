@@ -218,7 +218,7 @@ void JobRunner::start(bool may_wait_for_space, pb::SortProgress progress) {
   if (is_import_awaiting_release(*this) && record_.status().counters().contains("space_wait")) return;
   record_progress();
   start_seconds_ = staged_seconds_ = allocation_seconds_ = get_seconds();
-  is_waiting_for_space_ = false;
+  is_waiting_for_space_ = is_waiting_for_release_ = false;
   run_guarded([&] {
     check_output_generation(cluster_.datasets, record_);
     job_ = make_job(std::move(progress));
@@ -247,15 +247,17 @@ bool JobRunner::try_wait_for_space(bool may_wait_for_space) {
   if (may_wait_for_space && fits_alone_) {
     if (!record_.status().counters().contains("space_wait"))
       add_event("space_wait", "other jobs have reserved the disk space");
-    shortage_seconds_.reset();
+    shortage_seconds_ = first_shortage_seconds_ = std::nullopt;
     is_waiting_for_space_ = true;
     return true;
   }
+  if (exceeds_capacity_) return false;
   if (!shortage_seconds_) shortage_seconds_ = get_seconds();
+  if (!first_shortage_seconds_) first_shortage_seconds_ = get_seconds();
+  is_waiting_for_release_ =
+      cluster_.space.get_second_replica_usage()->should_wait_for_release(*first_shortage_seconds_, get_seconds());
   // The job blocks those behind it, and a busy cluster is always deleting some files, so later deletions do not count.
-  return !exceeds_capacity_ &&
-         (cluster_.collector.is_reclaiming_space(*shortage_seconds_) ||
-          cluster_.space.get_second_replica_usage()->should_wait_for_release(*shortage_seconds_, get_seconds()));
+  return is_waiting_for_release_ || cluster_.collector.is_reclaiming_space(*shortage_seconds_);
 }
 
 void JobRunner::resume(pb::SortProgress progress) {

@@ -53,6 +53,10 @@ class JobRunner final : public ResumableJobContext {
   void grant_budget(const pb::MemoryBudget& budget, bool may_wait_for_space, const SpaceLedger& claimed_space);
   // Whether the latest start has left the job queued because of the reservations or the claims of other jobs.
   bool is_waiting_for_space() const { return is_waiting_for_space_; }
+  // Whether the latest start has left the job queued until puts have deleted their second replicas.
+  bool is_waiting_for_release() const { return is_waiting_for_release_; }
+  // Makes the next start also wait for the deletions that begin until then.
+  void restart_deletion_wait() { shortage_seconds_.reset(); }
   // What the job has last tried to reserve.
   const SpaceRequirement& get_required_space() const { return required_space_; }
 
@@ -201,12 +205,15 @@ class JobRunner final : public ResumableJobContext {
   // Set during a start by grant_budget().
   const SpaceLedger* claimed_space_ = nullptr;
   bool is_waiting_for_space_ = false;
+  bool is_waiting_for_release_ = false;
   // The latest reservation would have fitted without those of other jobs.
   bool fits_alone_ = false;
   // It would not fit on empty disks.
   bool exceeds_capacity_ = false;
   // On the job clock: since when only deletions could give the job the space that it lacks.
   std::optional<double> shortage_seconds_;
+  // The same, but restart_deletion_wait() keeps it, so that a series of puts cannot prolong the wait.
+  std::optional<double> first_shortage_seconds_;
   bool is_suspending_ = false;
   bool is_urgent_ = false;
   bool needs_requeue_ = false;

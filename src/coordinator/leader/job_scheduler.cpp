@@ -203,6 +203,19 @@ bool JobScheduler::move_repair_to_reserve() {
   return true;
 }
 
+bool JobScheduler::grant_budgets_to_puts(JobRunner& waiting_job, const SpaceLedger& claimed_space) {
+  bool has_granted = false;
+  for (JobRunner* job : jobs_) {
+    if (!job->get_request().put().parity() || !job->is_waiting_for_budget()) continue;
+    const std::optional<pb::MemoryBudget> budget = find_free_budget(*job, job->get_reserve_demand(reserve_bytes_));
+    if (!budget) continue;
+    job->grant_budget(*budget, /*may_wait_for_space=*/false, claimed_space);
+    waiting_job.restart_deletion_wait();
+    has_granted = true;
+  }
+  return has_granted;
+}
+
 bool JobScheduler::schedule_jobs() {
   if (jobs_.empty()) return false;
   bool has_changed = false;
@@ -221,6 +234,7 @@ bool JobScheduler::schedule_jobs() {
       if (budget)
         job->grant_budget(*budget, has_space_waiter || std::ranges::any_of(jobs_, &JobRunner::is_running),
                           claimed_space);
+      if (budget && job->is_waiting_for_release()) has_changed |= grant_budgets_to_puts(*job, claimed_space);
       has_space_waiter |= job->is_waiting_for_space();
       if (job->is_waiting_for_space() || job->has_budget())
         claimed_space.restore_reservation(job->get_job_id(), job->get_required_space());

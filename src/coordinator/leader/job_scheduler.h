@@ -15,7 +15,7 @@ bool is_repair_without_scrub(const pb::JobRequest& request);
 // A budget is granted on all workers at once, and a job that has one never waits for another, so there is no deadlock.
 // One job has the main pool. Small jobs and repair share the reserve, and take the main pool only if no large job waits
 // for it. A repair gives it back when one does. Within a pool, no job overtakes one that waits for memory, or takes
-// the disk space for which one waits.
+// the disk space for which one waits. A put takes the turn of a job that waits for its second replicas.
 class JobScheduler {
  public:
   // `jobs` are the unfinished ones in order of submission. `reserve_bytes` is the reserve of each worker.
@@ -39,6 +39,9 @@ class JobScheduler {
   // starting.
   void record_exclusion(const JobRunner& job);
   std::optional<pb::MemoryBudget> find_free_budget(const JobRunner& job, std::optional<std::size_t> demand_bytes) const;
+  // Grants budgets to the puts that wait to encode their parity, because only then can they delete the second replicas
+  // for which `waiting_job` waits. Returns whether it has granted any.
+  bool grant_budgets_to_puts(JobRunner& waiting_job, const SpaceLedger& claimed_space);
   // Returns a job of lower rank without which `job` could run, or null.
   JobRunner* choose_victim(const JobRunner& job) const;
   // Returns for each job the one that needs a budget first: itself, or one for whose output it waits. It may have none.
