@@ -15,24 +15,39 @@ A copy has the marker of its original, and so its export ID and part ID.
 
 ## Fix
 
-`_SUCCESS` stores a fingerprint of the inode number and birth time of its directory and files, and of the files' mtimes.
-A removal deletes a directory that differs only if its job has inspected that very directory. An import need not wait
-for a removal if the directory has another birth time.
+`_SUCCESS` stores a fingerprint of the inode number and birth time of its directory and files. A removal deletes a
+directory that differs only if its job has inspected that very directory. An import need not wait for a removal if the
+directory has another birth time. The inode number alone was rejected, because a file system reuses it.
 
-The inode number alone was rejected, because a file system reuses it. So was the ctime, which `chown` and a backup change.
+The first version also hashed the files' mtimes, and took an export of 0.4.1, which has no identity, for an original. An
+independent tester of the connectors, which is a model, showed what that missed:
+
+| Symptom | Fix |
+| --- | --- |
+| `cp -a` over the directory preserves inodes and mtimes, so the copy was deleted | A cleanup keeps an export whose `_SUCCESS` has a ctime after the job's start |
+| A `touch` made an original stay | The identity has no mtimes |
+| A copy of an export of 0.4.1 was deleted | Such an export counts as a copy |
+| `unexport` of a copy under the original's former name made `nodes remove` forget the original | Only an inspection without copies drops the record of the holders |
+| That record outlived an export that a user had deleted | If `unexport` has not located a recorded export, it searches all roots, and drops the record if no worker has it |
+| A repeated `export` refused files that tar had restored with whole seconds | `_SUCCESS` also stores the fingerprint of the truncated mtimes |
+
+A stored ctime was rejected, because any earlier `chown` or backup of hard links would keep the export. For an export of
+0.4.1, the ctime alone was rejected, because the rename of a parent directory changes none.
 
 ## Cost
 
-One `statx` and about 22 bytes of the marker for each file. `unexport` of a copy needs all workers. An original whose
-files were touched stays on a worker that has missed its removal. An export of 0.4.1 has no stored identity, and counts
-as an original. So do files that `cp -p` has overwritten in place.
+One `statx` and about 22 bytes of the marker for each file. `unexport` of a copy, or of an export of 0.4.1, needs all
+workers. An original whose `_SUCCESS` had a `chmod` after the job stays until the next `unexport`. The ctime is compared
+with the leader's clock. It is not used while a revocation is pending or `_SUCCESS` has a second link, because a
+replacement's backup changes it too.
 
-An independent tester of the connectors, which is a model, showed the touched and the overwritten files. It also showed
-that the catalog keeps the holders of an export that a user has deleted, and forgets them after the `unexport` of a copy
-under the original's name. No fix was tried. Each has an expected failure in `test_export_checks.py`.
+The catalog has no record of an export of 0.4.1, and a dead worker cannot be asked, so `nodes remove` does not guard it.
+That has an expected failure.
 
 ## Tests
 
 `test_export_ownership.py`: `test_returning_worker_keeps_a_restored_copy_in_its_own_root`,
 `test_copy_of_the_directory_of_a_down_worker_can_be_imported`,
 `test_copy_of_an_export_is_removed_only_if_all_workers_inspect_it`.
+
+`test_export_checks.py`: the tests with `returning_worker`, `holder`, `identity` or `tar` in their names.

@@ -3,12 +3,14 @@
 import glob
 import json
 import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 
 from harness.disk_images import use_disk_images
 from harness.exports import list_export_directories, list_exported_files, read_export, restart_with_roots
-from harness.exports import wait_for_tasks
+from harness.exports import read_markers, wait_for_tasks
 from harness.program import EXIT_FAILED, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
 from harness.waiting import wait_until
@@ -64,6 +66,15 @@ def test_repeated_export_notices_a_file_of_an_older_export(cluster):
     cluster.run(*command, expected_exit_code=EXIT_REFUSED)
 
 
+def test_repeated_export_accepts_an_export_that_tar_has_restored(cluster):
+    command = ["export", "data", "night", "--job-id", "night"]
+    cluster.run(*command)
+    for directory in list_export_directories(cluster):
+        subprocess.run(["tar", "-cf", "night.tar", "--remove-files", "night"], cwd=directory.parent, check=True)
+        subprocess.run(["tar", "-xf", "night.tar"], cwd=directory.parent, check=True)
+    cluster.run(*command)
+
+
 def test_repeated_verify_fails_for_an_unavailable_dataset(cluster):
     command = ["verify", "data", "--job-id", "first", "--retry-failed"]
     cluster.run(*command)
@@ -98,7 +109,6 @@ def start_worker_and_wait_for_removal(cluster, directory):
     wait_for_tasks(cluster, 2, "removal")
 
 
-@pytest.mark.xfail(strict=True, reason="the marker's identity does not distinguish the copy from the original")
 @pytest.mark.parametrize("has_identity", [True, False], ids=["overwritten-in-place", "release-0.4.1"])
 def test_returning_worker_keeps_a_copy_with_the_identity_of_the_original(cluster, has_identity):
     cluster.run("export", "data", "night")
@@ -114,9 +124,22 @@ def test_returning_worker_keeps_a_copy_with_the_identity_of_the_original(cluster
     shutil.copytree(backup, directory, dirs_exist_ok=True)
     start_worker_and_wait_for_removal(cluster, directory)
     assert list_exported_files([directory])
+    assert "export_kept" in Path(cluster.get_process("worker", 2)["log"]).read_text()
 
 
-@pytest.mark.xfail(strict=True, reason="a touched file cannot be told from one that a copy has overwritten")
+def test_export_without_an_identity_is_removed_only_if_all_workers_inspect_it(cluster):
+    cluster.run("export", "data", "night")
+    for directory, marker in read_markers(list_export_directories(cluster)).items():
+        del marker["identity"]
+        (directory / "_SUCCESS").write_text(json.dumps(marker))
+    cluster.kill_workers_and_wait(2)
+    assert "release 0.4.1" in cluster.run("unexport", "night", expected_exit_code=EXIT_REFUSED).stderr
+    assert_same_records(read_export(list_export_directories(cluster)), RECORDS)
+    cluster.start()
+    cluster.run("unexport", "night")
+    assert list_export_directories(cluster) == []
+
+
 def test_returning_worker_removes_a_touched_export(cluster):
     cluster.run("export", "data", "night")
     directory = cluster.list_disks(2)[0] / "export/night"
@@ -127,7 +150,6 @@ def test_returning_worker_removes_a_touched_export(cluster):
     assert list_exported_files([directory]) == []
 
 
-@pytest.mark.xfail(strict=True, reason="the catalog does not learn that a user has deleted an export")
 def test_holder_of_a_deleted_export_is_removed_without_force(cluster):
     cluster.run("export", "data", "night")
     for directory in list_export_directories(cluster):
@@ -137,11 +159,44 @@ def test_holder_of_a_deleted_export_is_removed_without_force(cluster):
     cluster.run("nodes", "remove", "worker-2")
 
 
-@pytest.mark.xfail(strict=True, reason="the catalog has no record of the export, as for one of release 0.4.1")
-def test_holder_of_an_export_without_a_record_is_removed_only_by_force(cluster):
+def test_holder_of_a_renamed_export_is_removed_only_by_force(cluster):
     cluster.run("export", "data", "night")
     for directory in list_export_directories(cluster):
         shutil.copytree(directory.rename(directory.with_name("archive")), directory)
     cluster.run("unexport", "night")
+    cluster.kill_workers_and_wait(2)
+    cluster.run("nodes", "remove", "worker-2", expected_exit_code=EXIT_REFUSED)
+
+
+def test_holder_of_a_removed_copy_is_removed_without_force_if_the_original_is_gone(cluster):
+    cluster.run("export", "data", "night")
+    for directory in list_export_directories(cluster):
+        backup = shutil.copytree(directory, directory.with_name("backup"))
+        shutil.rmtree(directory)
+        backup.rename(directory)
+    cluster.run("unexport", "night")
+    cluster.kill_workers_and_wait(2)
+    cluster.run("nodes", "remove", "worker-2")
+
+
+def test_unexport_of_the_former_name_does_not_release_the_holder_of_a_renamed_export(cluster):
+    cluster.run("export", "data", "night")
+    for directory in list_export_directories(cluster):
+        directory.rename(directory.with_name("archive"))
+    cluster.run("unexport", "night", expected_exit_code=EXIT_NOT_FOUND)
+    cluster.kill_workers_and_wait(2)
+    cluster.run("nodes", "remove", "worker-2", expected_exit_code=EXIT_REFUSED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an export job creates the record of its holders")
+def test_holder_of_an_export_without_a_record_is_removed_only_by_force(cluster):
+    """The copies stand for an export of release 0.4.1."""
+    cluster.run("export", "data", "night")
+    directories = list_export_directories(cluster)
+    for directory in directories:
+        shutil.copytree(directory, directory.parents[1] / "backup")
+    cluster.run("unexport", "night")
+    for directory in directories:
+        (directory.parents[1] / "backup").rename(directory)
     cluster.kill_workers_and_wait(2)
     cluster.run("nodes", "remove", "worker-2", expected_exit_code=EXIT_REFUSED)

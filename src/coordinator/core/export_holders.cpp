@@ -12,8 +12,15 @@ std::string normalize_directory(const std::filesystem::path& directory) { return
 bool is_removed_by(const pb::ExportRecord& record, const pb::ExportTask& task) {
   const std::string directory = normalize_directory(task.directory());
   if (directory == "./" && task.has_max_unix_ms()) return std::cmp_less_equal(record.export_id(), task.max_unix_ms());
-  return std::ranges::count(task.inspected_export_ids(), record.export_id()) > 0 &&
-         (task.inspected_copy_ids().empty() || normalize_directory(record.directory()).starts_with(directory));
+  return std::ranges::count(task.inspected_export_ids(), record.export_id()) > 0 && task.inspected_copy_ids().empty();
+}
+
+bool is_selected_by(const pb::ExportRecord& record, const pb::ExportTask& task) {
+  if (std::ranges::count(task.inspected_export_ids(), record.export_id()) > 0) return true;
+  const std::string directory = normalize_directory(task.directory());
+  if (!task.has_max_unix_ms()) return normalize_directory(record.directory()) == directory;
+  return normalize_directory(record.directory()).starts_with(directory) &&
+         std::cmp_less_equal(record.export_id(), task.max_unix_ms());
 }
 
 }  // namespace
@@ -49,6 +56,25 @@ void ExportHolders::stage_removal(const pb::ExportTask& task) {
     if (is_removed) catalog_.erase(entry.first);
     return is_removed;
   });
+}
+
+std::set<std::uint64_t> ExportHolders::list_unlocated_exports(const pb::ExportTask& task) const {
+  std::set<std::uint64_t> export_ids;
+  for (const auto& [key, record] : records_) {
+    if (is_selected_by(record, task) && !is_removed_by(record, task)) export_ids.insert(record.export_id());
+  }
+  return export_ids;
+}
+
+void ExportHolders::stage_absence(std::uint64_t export_id, const std::set<std::string>& searched_workers) {
+  const auto entry = records_.find(make_catalog_key(kExportPrefix, export_id));
+  const auto is_searched = [&](const pb::ExportRecord::Holders& holders) {
+    return std::ranges::any_of(holders.workers(),
+                               [&](const std::string& worker) { return searched_workers.contains(worker); });
+  };
+  if (entry == records_.end() || std::ranges::none_of(entry->second.holders(), is_searched)) return;
+  catalog_.erase(entry->first);
+  records_.erase(entry);
 }
 
 void ExportHolders::stage_worker_release(const std::string& worker) {

@@ -29,6 +29,15 @@ void migrate_cleanup_task(pb::ExportTask& task) {
 
 }  // namespace
 
+pb::ExportTask make_export_search(pb::ExportTask::Step step) {
+  pb::ExportTask task;
+  task.set_mode(pb::ExportTask::unexport);
+  task.set_step(step);
+  task.set_directory(".");
+  task.set_max_unix_ms(INT64_MAX);
+  return task;
+}
+
 ExportLedger::ExportLedger(TermState& term, const Membership& membership, TaskDispatcher& tasks,
                            const catalog::CatalogEntries& entries)
     : term_(term), membership_(membership), tasks_(tasks), holders_(term.catalog, entries) {
@@ -126,6 +135,8 @@ std::uint64_t ExportLedger::begin_attempt(pb::ExportTask task) {
   pb::ExportTask& revocation = *cleanup.record.mutable_task() = task;
   revocation.set_step(task.mode() == pb::ExportTask::unexport ? pb::ExportTask::remove : pb::ExportTask::revoke);
   revocation.mutable_marker()->set_attempt(attempt + 1);
+  // A pending revocation changes the ctime of the export that it restores.
+  if (task.unsuccessful_attempts().empty()) revocation.set_max_marker_ctime_ms(term_.environment.get_unix_ms());
   for (const auto& entry : membership_.get_workers()) cleanup.workers[entry.first];
   stage_record();
   term_.catalog.commit();

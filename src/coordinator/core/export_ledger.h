@@ -13,6 +13,9 @@ namespace pipesort::coordinator {
 // Returns the ID that stands for the copies of an export in ExportLedger::list_changing_export_ids().
 inline std::uint64_t get_id_of_copies(std::uint64_t export_id) { return ~export_id; }
 
+// Returns a task that runs `step` on every export below the roots of a worker.
+pb::ExportTask make_export_search(pb::ExportTask::Step step);
+
 // Numbers the attempts of exports, and cleans up after them. A worker may hold files or a marker that must not stay:
 // because the job has not succeeded, or because it has succeeded while the worker or one of its roots was unreachable.
 // After a replacement, it also holds a backup of the old export. The ledger keeps a task for each such worker until it

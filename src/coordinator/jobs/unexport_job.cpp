@@ -67,7 +67,12 @@ class UnexportJob final : public Job {
       }
     }
     // After a failover, the earlier leader may have removed the export.
-    if (!request_.has_older_than_seconds() && !ledger_.has_begun(context_.get_job_id())) require_export(outcomes);
+    if (!request_.has_older_than_seconds() && !ledger_.has_begun(context_.get_job_id())) {
+      if (directories_.empty() && !request_.dry_run()) {
+        return forget_deleted_exports([this, outcomes] { require_export(outcomes); });
+      }
+      require_export(outcomes);
+    }
     refuse_imported_export_files(context_, task_, outcomes);
     if (request_.dry_run()) {
       require_usable_roots(outcomes);
@@ -78,7 +83,29 @@ class UnexportJob final : public Job {
     run_step(pb::ExportTask::remove, std::bind_front(&UnexportJob::finish, this));
   }
 
-  // A worker that has not answered removes only originals, so the job must have found one.
+  // Searches all roots for the exports that the job has not located, so that `nodes remove` guards only existing ones.
+  void forget_deleted_exports(std::function<void()> on_done) {
+    std::set<std::uint64_t> export_ids = ledger_.get_holders().list_unlocated_exports(task_);
+    if (export_ids.empty()) return on_done();
+    TaskSpecs specs;
+    for (const std::string& worker : list_live_workers(context_.get_workers())) {
+      *specs[worker].mutable_export_() = make_export_search(pb::ExportTask::inspect);
+    }
+    tasks_.run(std::move(specs), [this, export_ids, on_done = std::move(on_done)](const TaskOutcomes& outcomes) {
+      std::set<std::uint64_t> absent_ids = export_ids;
+      for (const auto& [worker, outcome] : outcomes) {
+        for (const std::uint64_t export_id : outcome.report.dataset_result().export_ids()) absent_ids.erase(export_id);
+      }
+      const std::set<std::string> workers = list_completed_workers(outcomes);
+      if (workers.size() == outcomes.size()) {
+        for (const std::uint64_t export_id : absent_ids) ledger_.get_holders().stage_absence(export_id, workers);
+      }
+      on_done();
+    });
+  }
+
+  // Always throws if `directories_` is empty. A worker that has not answered removes only originals, so the job must
+  // have found one.
   void require_export(const TaskOutcomes& outcomes) const {
     const std::vector<std::string> workers = list_other_workers(list_completed_workers(outcomes));
     if (workers.empty() && directories_.empty()) {
@@ -93,10 +120,11 @@ class UnexportJob final : public Job {
     const bool has_only_copies = copy_count > 0 && copy_count == export_count;
     if (workers.empty() || (!directories_.empty() && !has_only_copies)) return;
     require_usable_roots(outcomes);
-    throw RefusedError(
-        "{} in directory={}, and workers [{}] are down",
-        has_only_copies ? "all workers must inspect the copy of an export" : "no worker that is up has an export",
-        request_.directory(), fmt::join(workers, ", "));
+    throw RefusedError("{} in directory={}, and workers [{}] are down",
+                       has_only_copies
+                           ? "all workers must inspect the copy of an export, or an export of release 0.4.1 or earlier,"
+                           : "no worker that is up has an export",
+                       request_.directory(), fmt::join(workers, ", "));
   }
 
   void finish(const TaskOutcomes& outcomes) {
@@ -104,6 +132,10 @@ class UnexportJob final : public Job {
     if (!describe_unusable_root(outcomes).empty() && ++removal_count_ < kMaxRemovalCount) {
       return run_step(pb::ExportTask::remove, std::bind_front(&UnexportJob::finish, this));
     }
+    forget_deleted_exports([this, outcomes] { end_job(outcomes); });
+  }
+
+  void end_job(const TaskOutcomes& outcomes) {
     if (const std::vector<std::string> workers = list_other_workers(completed_workers_); !workers.empty()) {
       context_.add_event(
           "unexport_deferred",

@@ -48,11 +48,7 @@ void DrainMonitor::request_listing(const std::string& worker) {
   if (!attempt || listing.task_id || cluster_.term.get_seconds() < listing.next_start_seconds) return;
   listing.next_start_seconds = cluster_.term.get_seconds() + kListingIntervalSeconds;
   pb::TaskSpec spec;
-  pb::ExportTask& task = *spec.mutable_dataset()->mutable_export_();
-  task.set_mode(pb::ExportTask::unexport);
-  task.set_step(pb::ExportTask::list);
-  task.set_directory(".");
-  task.set_max_unix_ms(INT64_MAX);
+  *spec.mutable_dataset()->mutable_export_() = make_export_search(pb::ExportTask::list);
   const auto handle_report = [this, &listing, attempt](const pb::TaskReport& report) {
     if (report.state() == pb::TaskReport::running) return;
     cluster_.tasks.release_task(report.task_id());

@@ -11,6 +11,7 @@
 #include "util/concurrency/wait.h"
 #include "util/fingerprint.h"
 #include "util/json.h"
+#include "util/logging.h"
 #include "util/random_id.h"
 #include "worker/tasks/export_identity.h"
 #include "worker/tasks/export_marker.h"
@@ -96,15 +97,21 @@ bool ExportDirectory::may_replace(const pb::ExportMarker& marker) const {
   return requested_job_id == task_->base_job_id() && marker.dataset() == task_->dataset();
 }
 
-bool ExportDirectory::may_remove() const {
+bool ExportDirectory::may_remove(bool may_be_restored) const {
   const std::optional<CurrentMarker> current = find_current_marker(path_);
   if (!current || current->is_foreign()) return false;
   const std::optional<pb::ExportMarker> confirmed = find_confirmed_marker();
   if (!confirmed) return true;
+  if (std::ranges::count(task_->inspected_export_ids(), get_export_id(*confirmed)) == 0) return false;
   const std::optional<std::uint64_t> copy_id = find_current_copy_id(path_, *confirmed);
-  if (copy_id && std::ranges::count(task_->inspected_copy_ids(), *copy_id) == 0) return false;
-  return std::ranges::count(task_->inspected_export_ids(), get_export_id(*confirmed)) > 0 &&
-         std::ranges::count(task_->removed_part_ids(), get_export_part_id(*confirmed)) == 0;
+  const bool may_be_copy = may_be_restored ||
+                           (copy_id && std::ranges::count(task_->inspected_copy_ids(), *copy_id) == 0) ||
+                           std::ranges::count(task_->removed_part_ids(), get_export_part_id(*confirmed)) > 0;
+  if (may_be_copy) {
+    spdlog::warn("export_kept path={} job_id={} reason={}", quote_log_value(path_.string()), task_->marker().job_id(),
+                 quote_log_value("it may be a restored copy; another unexport removes it"));
+  }
+  return !may_be_copy;
 }
 
 // The marker is read first, because a worker that shares the directory removes it last.
@@ -159,10 +166,7 @@ pb::DatasetTaskResult ExportDirectory::list_completed_files() const {
   pb::DatasetTaskResult result;
   if (!marker_file || !marker || marker->job_id() != task_->marker().job_id()) return result;
   result.set_export_record_size(marker->record_size());
-  const std::uint64_t expected_fingerprint = marker->identity().mtime_fingerprint();
-  if (expected_fingerprint != 0 && read_export_identity(path_, *marker).mtime_fingerprint() != expected_fingerprint) {
-    return result;
-  }
+  if (!has_original_mtimes(path_, *marker)) return result;
   for (const std::string& name : marker->file_names()) {
     const std::optional<pb::ImportedFile> file = describe_file(path_ / name);
     if (file && file->mtime_ns() <= marker_file->mtime_ns()) *result.add_export_files() = *file;
@@ -346,7 +350,7 @@ void ExportDirectory::revoke() const {
   claim_and_run([this] {
     if (!list_backup_names().empty()) return restore_latest_backup();
     // The _SUCCESS of a failed job would hide earlier exports from readers, so foreign files must not keep it.
-    if (holds_confirmed_export() || !may_remove()) return;
+    if (holds_confirmed_export() || !may_remove(/*may_be_restored=*/false)) return;
     mark_incomplete();
     remove_files();
     // The export that stays in the other directories must not look unfinished.
@@ -363,8 +367,11 @@ void ExportDirectory::remove() const {
     if (is_claimed()) release();
     return;
   }
-  const auto remove_export = [this] {
-    if (!may_remove()) return;
+  // Before the claim, which changes the ctime if it removes an earlier attempt's link.
+  const bool may_be_restored = task_->has_max_marker_ctime_ms() && marker && is_confirmed(*marker) &&
+                               may_be_restored_since(path_, task_->max_marker_ctime_ms());
+  const auto remove_export = [&] {
+    if (!may_remove(may_be_restored)) return;
     for (const std::string& name : list_backup_names()) remove_entry(name);
     mark_incomplete();
     remove_files();
@@ -375,14 +382,14 @@ void ExportDirectory::remove() const {
       claim_and_run(remove_export);
       return release();
     } catch (const io::NoSpaceError&) {
-      if (!free_space()) return;
+      if (!free_space(may_be_restored)) return;
     }
   }
 }
 
-bool ExportDirectory::free_space() const {
+bool ExportDirectory::free_space(bool may_be_restored) const {
   check_attempt();
-  if (!may_remove()) return false;
+  if (!may_remove(may_be_restored)) return false;
   remove_backups();
   const std::vector<std::string> names = list_entries().exported_names;
   check_attempt();

@@ -81,7 +81,7 @@ class ExportDirectory {
   Entries list_entries() const;
   [[noreturn]] void refuse_foreign_name(const std::string& name) const;
   // Takes one step of remove() without a claim, for which there is no space. Returns false if none is left.
-  bool free_space() const;
+  bool free_space(bool may_be_restored) const;
   // Claims the directory and calls `action`. An exception releases the claim.
   void claim_and_run(const std::function<void()>& action) const;
   void release() const;
@@ -96,7 +96,8 @@ class ExportDirectory {
   bool is_confirmed(const pb::ExportMarker& complete_marker) const;
   // Returns the _SUCCESS of the confirmed export, which may be in the latest backup.
   std::optional<pb::ExportMarker> find_confirmed_marker() const;
-  bool may_remove() const;
+  // `may_be_restored` keeps a confirmed export that has the identity of the inspected one.
+  bool may_remove(bool may_be_restored) const;
   std::vector<std::string> list_earlier_staging_names() const;
   bool may_replace(const pb::ExportMarker& marker) const;
   bool has_later_claim() const;

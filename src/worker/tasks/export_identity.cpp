@@ -2,40 +2,46 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "io/file_system.h"
 #include "io/io_error.h"
 #include "storage/files/export_file_name.h"
 #include "util/fingerprint.h"
+#include "worker/tasks/export_marker.h"
 
 namespace pipesort::worker {
 namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::uint64_t kNanosecondsPerSecond = 1'000'000'000;
+
 struct EntryIdentity {
   std::uint64_t fingerprint = 0;
   std::uint64_t birth_time_ns = 0;
   std::uint64_t mtime_ns = 0;
+  std::uint64_t ctime_ns = 0;
+  std::uint32_t link_count = 0;
 };
 
 std::uint64_t convert_to_nanoseconds(const statx_timestamp& time) {
-  return static_cast<std::uint64_t>(time.tv_sec) * 1'000'000'000 + time.tv_nsec;
+  return static_cast<std::uint64_t>(time.tv_sec) * kNanosecondsPerSecond + time.tv_nsec;
 }
 
-// Returns nothing for a missing entry. `cp -a` preserves the mtime, and can reuse the inode number of a deleted
-// original. The ctime is left out, because a rename, a hard link and chown change it.
+// Returns nothing for a missing entry. A copy can reuse the inode number of a deleted original. The fingerprint has no
+// mtime or ctime, because `touch`, a rename, a hard link and chown change those of an original.
 std::optional<EntryIdentity> read_entry_identity(const fs::path& path) {
   struct statx status {};
-  if (io::get_file_system().statx(path, STATX_TYPE | STATX_INO | STATX_MTIME | STATX_BTIME, status) != 0) {
+  if (io::get_file_system().statx(path, STATX_BASIC_STATS | STATX_BTIME, status) != 0) {
     if (errno == ENOENT || errno == ESTALE) return std::nullopt;
     io::throw_errno("stat", path);
   }
   const std::uint64_t birth_time_ns =
       (status.stx_mask & STATX_BTIME) != 0 ? convert_to_nanoseconds(status.stx_btime) : 0;
-  const std::uint64_t mtime_ns = S_ISDIR(status.stx_mode) ? 0 : convert_to_nanoseconds(status.stx_mtime);
-  return EntryIdentity{compute_fingerprint(fmt::format("{} {} {}", status.stx_ino, birth_time_ns, mtime_ns)),
-                       birth_time_ns, mtime_ns};
+  return EntryIdentity{compute_fingerprint(fmt::format("{} {}", status.stx_ino, birth_time_ns)), birth_time_ns,
+                       convert_to_nanoseconds(status.stx_mtime), convert_to_nanoseconds(status.stx_ctime),
+                       status.stx_nlink};
 }
 
 }  // namespace
@@ -51,20 +57,36 @@ pb::ExportMarker::Identity read_export_identity(const fs::path& directory, const
     const std::optional<EntryIdentity> file_identity = read_entry_identity(directory / name);
     if (!file_identity) continue;
     identity.add_fingerprints(file_identity->fingerprint);
+    const std::uint64_t mtime_ns = file_identity->mtime_ns;
     identity.set_mtime_fingerprint(
-        compute_fingerprint(fmt::format("{} {}", name, file_identity->mtime_ns), identity.mtime_fingerprint()));
+        compute_fingerprint(fmt::format("{} {}", name, mtime_ns), identity.mtime_fingerprint()));
+    identity.set_truncated_mtime_fingerprint(
+        compute_fingerprint(fmt::format("{} {}", name, mtime_ns - mtime_ns % kNanosecondsPerSecond),
+                            identity.truncated_mtime_fingerprint()));
   }
   return identity;
 }
 
 std::optional<std::uint64_t> find_copy_id(const fs::path& directory, const pb::ExportMarker& marker) {
-  if (!marker.has_identity()) return std::nullopt;
   const std::set<std::uint64_t> originals(marker.identity().fingerprints().begin(),
                                           marker.identity().fingerprints().end());
   const pb::ExportMarker::Identity identity = read_export_identity(directory, marker);
   const auto is_original = [&](std::uint64_t fingerprint) { return originals.contains(fingerprint); };
   if (std::ranges::all_of(identity.fingerprints(), is_original)) return std::nullopt;
   return identity.fingerprints(0);
+}
+
+bool has_original_mtimes(const fs::path& directory, const pb::ExportMarker& marker) {
+  const pb::ExportMarker::Identity& original = marker.identity();
+  if (original.mtime_fingerprint() == 0) return true;
+  const std::uint64_t fingerprint = read_export_identity(directory, marker).mtime_fingerprint();
+  return fingerprint == original.mtime_fingerprint() || fingerprint == original.truncated_mtime_fingerprint();
+}
+
+// The backup of an interrupted replacement has a second link, whose creation has changed the ctime.
+bool may_be_restored_since(const fs::path& directory, std::int64_t unix_ms) {
+  const std::optional<EntryIdentity> marker = read_entry_identity(directory / kCompleteMarkerName);
+  return marker && marker->link_count == 1 && std::cmp_greater(marker->ctime_ns / 1'000'000, unix_ms);
 }
 
 bool is_proven_copy(const fs::path& directory, const pb::ExportMarker& marker) {

@@ -360,8 +360,47 @@ TEST_F(ExportReplacementTest, RemovalLeavesAConfirmedExportThatItsJobHasNotInspe
 }
 
 TEST_F(ExportReplacementTest, RemovalWithoutAnInspectionKeepsAConfirmedExportThatIsOlderThanItsJob) {
-  make_replacement(INT64_MAX, pb::ExportTask::remove).remove();
+  for (const std::uint64_t attempt : {std::uint64_t{2}, std::uint64_t{INT64_MAX}}) {
+    make_replacement(attempt, pb::ExportTask::remove).remove();
+    expect_export(1, "old");
+  }
+}
+
+// This is the repeated `unexport` that the upgrade from release 0.4.1 asks for.
+TEST_F(ExportReplacementTest, RemovalTakesAnExportWithoutAnIdentityOnlyAfterAnInspectionOfItsDirectory) {
+  auto marker = parse_json<pb::ExportMarker>(read_directory().at("_SUCCESS"));
+  marker.clear_identity();
+  io::write_file_atomically(directory_ / "_SUCCESS", format_json(marker));
+  const ExportDirectory removal = make_replacement(2, pb::ExportTask::remove);
+  const pb::DatasetTaskResult inspection = removal.inspect();
+  *tasks_.back().mutable_inspected_export_ids() = inspection.export_ids();
+  removal.remove();
   expect_export(1, "old");
+  *tasks_.back().mutable_inspected_copy_ids() = inspection.export_copy_ids();
+  removal.remove();
+  EXPECT_TRUE(read_directory().empty());
+}
+
+TEST_F(ExportReplacementTest, CleanupKeepsAnExportWhoseMarkerHasChangedSinceItsJob) {
+  const ExportDirectory removal = make_replacement(2, pb::ExportTask::remove);
+  tasks_.back().add_inspected_export_ids(1);
+  tasks_.back().set_max_marker_ctime_ms(0);
+  removal.remove();
+  expect_export(1, "old");
+  tasks_.back().set_max_marker_ctime_ms(INT64_MAX);
+  removal.remove();
+  EXPECT_TRUE(read_directory().empty());
+}
+
+TEST_F(ExportReplacementTest, LinkOfAnInterruptedBackupDoesNotCountAsARestore) {
+  const ExportDirectory replacement = make_replacement(2, pb::ExportTask::prepare);
+  replacement.claim();
+  fs::create_hard_link(directory_ / "_SUCCESS", replacement.get_staging_path() / "link");
+  const ExportDirectory removal = make_replacement(4, pb::ExportTask::remove);
+  tasks_.back().add_inspected_export_ids(1);
+  tasks_.back().set_max_marker_ctime_ms(0);
+  removal.remove();
+  EXPECT_TRUE(read_directory().empty());
 }
 
 TEST_F(ExportDirectoryTest, CompletedAttemptCannotBeClaimedAgain) {
