@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from harness.backups import restore_under_new_prefix, run_catalog_command
 from harness.corruption import flip_byte
 from harness.disk_images import use_disk_images
 from harness.program import EXIT_FAILED
@@ -144,3 +145,46 @@ def test_repair_combines_replicas_whose_bad_sectors_fail_the_same_request(cluste
     cluster.run("verify", "data")
     assert "replicas_restored" in cluster.run_json("repair")["counters"]
     assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+def test_restore_does_not_mark_a_replica_that_was_repaired_after_the_backup(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    set_repair_delay(cluster, "1h")
+    cluster.put_bytes("data", make_records(1000))
+    first_location, second_location = list_locations(cluster)[0]
+    flip_byte(first_location["path"], 7)
+    cluster.get_bytes("data")
+    wait_until(lambda: get_condition(cluster)[0] == "degraded", "the bad block is known")
+    # This commits the worker's record.
+    for command in ("drain", "undrain"):
+        cluster.run("nodes", command, first_location["worker"])
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    cluster.run("repair")
+    restore_under_new_prefix(cluster, tmp_path / "backup")
+    cluster.kill_workers_and_wait(get_node_index(second_location))
+    assert get_condition(cluster) == ("degraded", 0)
+    cluster.run("verify", "data")
+
+
+def test_second_bad_block_on_a_read_only_disk_keeps_the_first_known(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    set_repair_delay(cluster, "1h")
+
+    def look_up_key(key):
+        cluster.run("get", "data", "-", "--from", f"{key:010}", "--to", f"{key + 1:010}", expected_exit_code=None)
+
+    with use_disk_images(cluster, [cluster.list_disks(node_index)[0] for node_index in range(2)]) as images:
+        records = b"".join(b"%010d" % key + bytes(90) for key in range(100_000))
+        cluster.put_bytes("input", records, "--record-format", "binary")
+        cluster.run("sort", "input", "data")
+        first_location, second_location = list_locations(cluster)[0]
+        for location, offset in ((first_location, 7), (first_location, 1_000_007), (second_location, 7)):
+            flip_byte(location["path"], offset)
+        images[get_node_index(first_location)].remount_read_only()
+        look_up_key(0)
+        wait_until(lambda: get_condition(cluster)[0] == "unavailable", "both copies of the block are known to be bad")
+        cluster.restart("worker", get_node_index(first_location))
+        look_up_key(10_000)
+        # The worker reports its damage no later than the end of its next task.
+        cluster.run("verify", "input")
+        assert get_condition(cluster)[0] == "unavailable"

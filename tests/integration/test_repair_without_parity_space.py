@@ -12,17 +12,21 @@ NODE_COUNT = 8
 SMALL_FREE_BYTES = 200_000
 
 
+def limit_free_space(cluster, node_indexes, free_bytes):
+    for node_index in node_indexes:
+        (disk,) = cluster.list_disks(node_index)
+        resize_disk(disk, shutil.disk_usage(disk).used + free_bytes)
+    cluster.stop()
+    cluster.start()
+
+
 @pytest.fixture
 def cluster(start_cluster):
     """Only worker 0 has room, and it has a column of each parity group."""
     with use_small_disks(start_cluster(nodes=NODE_COUNT, disks=1, threads=1, failure_timeout="3s")) as cluster:
         set_repair_delay(cluster, "1h")
         cluster.run("generate", "data", "--records", 1_200_000, "--parity")
-        for node_index in range(1, NODE_COUNT):
-            (disk,) = cluster.list_disks(node_index)
-            resize_disk(disk, shutil.disk_usage(disk).used + SMALL_FREE_BYTES)
-        cluster.stop()
-        cluster.start()
+        limit_free_space(cluster, range(1, NODE_COUNT), SMALL_FREE_BYTES)
         assert get_condition(cluster) == ("healthy", 2)
         yield cluster
 
@@ -43,3 +47,19 @@ def test_originals_restore_the_protection(cluster, fault):
     assert get_condition(cluster) == ("healthy", 2)
     cluster.kill_workers_and_wait(0, 1)
     cluster.run("verify", "data")
+
+
+def test_returned_workers_restore_the_parity_that_two_workers_could_not_keep(start_cluster):
+    with use_small_disks(start_cluster(nodes=4, disks=1, threads=1, failure_timeout="3s")) as cluster:
+        set_repair_delay(cluster, "1h")
+        cluster.run("generate", "data", "--records", 2_000_000, "--parity")
+        limit_free_space(cluster, range(4), 175_000_000)
+        cluster.kill_workers_and_wait(0, 1)
+        cluster.run("repair", expected_exit_code=EXIT_FAILED)
+        assert get_condition(cluster) == ("degraded", 1)
+        cluster.start()
+        # The first repair frees the space of the copies, and the second encodes.
+        set_repair_delay(cluster, "1s")
+        wait_until(lambda: get_condition(cluster) == ("healthy", 2), "the dataset is repaired", 90)
+        cluster.kill_workers_and_wait(2, 3)
+        cluster.run("verify", "data")

@@ -5,6 +5,7 @@
 
 #include "coordinator/health/slow_parts.h"
 #include "io/disk/disk_limits.h"
+#include "storage/files/damage_log.h"
 #include "util/name.h"
 #include "util/overload.h"
 #include "util/random_id.h"
@@ -373,7 +374,10 @@ bool Membership::record_damage(const std::string& name, const pb::DamagedFile& f
   WorkerInfo& worker = get_worker(name);
   worker.bad_file_ids.insert(file.file_id());
   mark_changed(name);
-  return worker.damaged_files.insert_or_assign(file.file_id(), file).second;
+  const auto [entry, is_new] = worker.damaged_files.try_emplace(file.file_id());
+  // A worker with a full or read-only disk reports only the ranges that it has met since its start.
+  entry->second = storage::merge_damaged_ranges(file, entry->second);
+  return is_new;
 }
 
 void Membership::record_import_failure(const std::string& name, const pb::FileResult& result) {

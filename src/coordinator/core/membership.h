@@ -71,7 +71,7 @@ class Membership {
   void set_active_leases(pb::ActiveLeases leases);
 
   void set_replica_bad(const std::string& name, std::uint64_t file_id, bool is_bad);
-  // Marks the replica bad. Returns whether no damage of it was known.
+  // Marks the replica bad, and adds the ranges to its known ones. Returns whether no damage of it was known.
   bool record_damage(const std::string& name, const pb::DamagedFile& file);
   // Records why an imported replica that is marked bad cannot be read. The worker must be known.
   void record_import_failure(const std::string& name, const pb::FileResult& result);

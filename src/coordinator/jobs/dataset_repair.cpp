@@ -20,12 +20,14 @@ bool lacks_rack_parity(const storage::ParityIndex& index, const WorkerMap& worke
          get_staying_tolerance(index, workers, &WorkerInfo::rack) < 1;
 }
 
-// Returns whether parity on the workers that accept data would survive fewer losses than with the draining holders.
-bool needs_draining_domains(const pb::Manifest& manifest, const WorkerMap& workers) {
+// Returns whether parity on the workers that accept data would survive fewer losses than with the holders that
+// drain or may return.
+bool needs_original_domains(const pb::Manifest& manifest, const WorkerMap& workers) {
   std::set<std::string_view> staying_domains;
   for (const WorkerInfo* worker : list_writable_workers(workers)) staying_domains.insert(worker->failure_domain);
   const auto adds_domain = [&](const pb::Replica& replica) {
-    return is_holder_draining(workers, replica) &&
+    return workers.contains(replica.worker()) &&
+           (is_holder_draining(workers, replica) || !is_disk_reachable(workers, replica)) &&
            !staying_domains.contains(workers.at(replica.worker()).failure_domain);
   };
   return staying_domains.size() <= manifest.header().parity_count() &&
@@ -270,7 +272,7 @@ bool DatasetRepair::start_encoding() {
   ++encoding_count_;
   // New groups are formed for the replicas that stay.
   pb::Manifest staying = *manifest_;
-  const bool keeps_originals = needs_draining_domains(staying, context_.get_workers());
+  const bool keeps_originals = needs_original_domains(staying, context_.get_workers());
   remove_superseded_replicas(staying, keeps_originals);
   const DrainPolicy policy = keeps_originals ? DrainPolicy::kKeep : DrainPolicy::kVacate;
   const auto parity_count = static_cast<int>(manifest_->header().parity_count());
@@ -354,7 +356,7 @@ bool DatasetRepair::start_record_scrub(bool includes_unmarked) {
 // has been encoded again.
 bool DatasetRepair::lacks_parity() const {
   if (!has_parity()) return false;
-  if (needs_draining_domains(*manifest_, context_.get_workers())) return true;
+  if (needs_original_domains(*manifest_, context_.get_workers())) return true;
   const auto staying = std::make_shared<pb::Manifest>(*manifest_);
   if (remove_superseded_replicas(*staying) == 0) return false;
   const storage::ParityIndex index(staying);

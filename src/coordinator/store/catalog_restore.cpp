@@ -33,6 +33,11 @@ catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries
   for (const pb::LeaseRecord& lease : take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix)) {
     if (lease.client().empty()) entries[make_catalog_key(kLeasePrefix, lease.lease_id())] = lease.SerializeAsString();
   }
+  // A repair may have rewritten those files since. Each worker reports its current damage when it registers.
+  for (pb::WorkerRecord& worker : take_catalog_entries<pb::WorkerRecord>(entries, kWorkerPrefix)) {
+    worker.clear_damaged_files();
+    entries[make_catalog_key(kWorkerPrefix, worker.name())] = worker.SerializeAsString();
+  }
   take_catalog_entries<pb::SortProgress>(entries, kSortPrefix);
   for (pb::JobRecord& record : take_catalog_entries<pb::JobRecord>(entries, kJobPrefix)) {
     pb::JobStatus& status = *record.mutable_status();

@@ -12,8 +12,9 @@ constexpr int kMaxRangeCount = 256;
 
 using Ranges = google::protobuf::RepeatedPtrField<pb::ByteRange>;
 
-// `ranges` ascend by their starts.
-void join_close_ranges(Ranges& ranges) {
+void sort_and_join_ranges(Ranges& ranges) {
+  std::sort(ranges.pointer_begin(), ranges.pointer_end(),
+            [](const auto* left, const auto* right) { return left->start() < right->start(); });
   const auto get_gap = [&](int index) { return subtract_saturating(ranges[index + 1].start(), ranges[index].end()); };
   while (ranges.size() > 1) {
     int closest = 0;
@@ -31,6 +32,12 @@ bool is_range_damaged(const pb::DamagedFile& file, std::uint64_t start, std::uin
                              [&](const pb::ByteRange& range) { return range.start() < end && start < range.end(); });
 }
 
+pb::DamagedFile merge_damaged_ranges(pb::DamagedFile file, const pb::DamagedFile& other) {
+  file.mutable_ranges()->MergeFrom(other.ranges());
+  sort_and_join_ranges(*file.mutable_ranges());
+  return file;
+}
+
 bool DamageLog::add_range(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t start, std::uint64_t end) {
   const MutexLock lock(mutex_);
   pb::DamagedFile& file = files_[file_id];
@@ -40,10 +47,7 @@ bool DamageLog::add_range(std::uint64_t dataset_id, std::uint64_t file_id, std::
   pb::ByteRange& range = *file.add_ranges();
   range.set_start(start);
   range.set_end(end);
-  Ranges& ranges = *file.mutable_ranges();
-  std::sort(ranges.pointer_begin(), ranges.pointer_end(),
-            [](const auto* left, const auto* right) { return left->start() < right->start(); });
-  join_close_ranges(ranges);
+  sort_and_join_ranges(*file.mutable_ranges());
   changed_file_ids_.insert(file_id);
   return file.SerializeAsString() != previous;
 }

@@ -13,6 +13,9 @@ namespace pipesort::storage {
 // Returns whether any of the bytes [start, end) of the file is damaged.
 bool is_range_damaged(const pb::DamagedFile& file, std::uint64_t start, std::uint64_t end);
 
+// Returns `file` with the union of its ranges and those of `other`.
+pb::DamagedFile merge_damaged_ranges(pb::DamagedFile file, const pb::DamagedFile& other);
+
 // The bytes in which reads have met a bad checksum or sector, for the files of one disk. A damaged file stays readable,
 // because its other blocks may be the only copy. Thread-safe.
 class DamageLog {
