@@ -1,6 +1,7 @@
 """A history keeps every acknowledged record exactly once while features and lasting faults combine."""
 
 import os
+import re
 from dataclasses import replace
 
 import pytest
@@ -11,6 +12,19 @@ SEED = int(os.environ.get("PIPESORT_CHAOS_FIRST_SEED", 0))
 SHORT_RUN_FAULT_COUNT = 2
 FAULT_COUNT = int(os.environ.get("PIPESORT_CHAOS_FAULT_COUNT", SHORT_RUN_FAULT_COUNT))
 SELECTED_COMBINATIONS = COMBINATIONS + (LONG_RUN_COMBINATIONS if FAULT_COUNT > SHORT_RUN_FAULT_COUNT else ())
+HANG_PATTERN = re.compile(r"seed=\d+ check_termination: (the client hung: |job_id=\S+ did not end)")
+
+
+class HangError(Exception):
+    """The only violations of a history are clients or jobs that did not end in time."""
+
+
+def check_long_run(directory, combination):
+    """Raises HangError, which an expected failure may excuse, or AssertionError for any other violation."""
+    violations = list_violations(record_combination(directory / f"seed-{SEED}", combination, SEED, FAULT_COUNT))
+    assert all(map(HANG_PATTERN.match, violations)), "\n".join(violations)
+    if violations:
+        raise HangError("\n".join(violations))
 
 
 @pytest.mark.slow
@@ -26,15 +40,13 @@ def test_history_is_exact_under_lasting_faults(tmp_path, combination):
 
 @pytest.mark.slow
 @pytest.mark.skipif(FAULT_COUNT <= SHORT_RUN_FAULT_COUNT, reason="only in long runs")
-@pytest.mark.xfail(strict=False, reason="without a memory reserve, a series of urgent sorts starves the other jobs")
+@pytest.mark.xfail(strict=False, raises=HangError, reason="without a memory reserve, urgent sorts starve other jobs")
 def test_large_sorts_with_priorities_starve_no_job(tmp_path):
-    combination = replace(LONG_RUN_COMBINATIONS[0], is_shared=True)
-    assert not list_violations(record_combination(tmp_path / f"seed-{SEED}", combination, SEED, FAULT_COUNT))
+    check_long_run(tmp_path, replace(LONG_RUN_COMBINATIONS[0], is_shared=True))
 
 
 @pytest.mark.slow
 @pytest.mark.skipif(FAULT_COUNT <= SHORT_RUN_FAULT_COUNT, reason="only in long runs")
-@pytest.mark.xfail(strict=False, reason="each failover restarts the step of a repair, and other jobs wait behind it")
+@pytest.mark.xfail(strict=False, raises=HangError, reason="each failover restarts the step of a repair")
 def test_repair_over_a_very_slow_link_ends_despite_failovers(tmp_path):
-    combination = replace(COMBINATIONS[-1], slow_link_bandwidth="300kB/s")
-    assert not list_violations(record_combination(tmp_path / f"seed-{SEED}", combination, SEED, FAULT_COUNT))
+    check_long_run(tmp_path, replace(COMBINATIONS[-1], slow_link_bandwidth="300kB/s"))

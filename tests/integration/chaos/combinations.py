@@ -34,8 +34,6 @@ class Combination(Profile):
     slow_link_bandwidth: str = "300kB/s"
     # This many workers are down while the initial data is written.
     empty_worker_count: int = 0
-    # The free space of each worker before each fault, as a multiple of what a merge reserves there.
-    free_space_factor: float | None = None
 
 
 def make_combination(name, memory_mebibytes, disk_bandwidth, options, merge_options, **fields):

@@ -1,5 +1,6 @@
 """The clients of a chaos run that merge feeds into one dataset at the same time, and look up its keys."""
 
+import errno
 import json
 import tempfile
 from functools import cache
@@ -38,6 +39,19 @@ class MergeClients:
             self.read_partitions(REFERENCE)
         self.cluster.run("sort", MERGED, MERGED, "--replace", *options, *self.unique_options, *self.partition_options)
 
+    def write_import_files(self, name, random):
+        """Returns their paths, or none if a disk of limited size is full, as it can be while a job recovers."""
+        indexes = sorted(random.sample(range(len(self.cluster.list_processes("worker"))), IMPORT_FILE_COUNT))
+        parts = zip(indexes, numpy.array_split(self.feeds[name], IMPORT_FILE_COUNT))
+        try:
+            return [self.cluster.write_import_file(index, 0, name, part.tobytes()) for index, part in parts]
+        except OSError as error:
+            if error.errno != errno.ENOSPC or not self.workload.profile.free_space_factor:
+                raise
+            for path in self.cluster.directory.glob(f"worker-*/disk-0/import/{name}"):
+                path.unlink()
+            return []
+
     def load_feed(self, name, method, random):
         """`method` is a command with its protection. Returns whether it has succeeded."""
         command, *options = method.split()
@@ -46,9 +60,9 @@ class MergeClients:
             paths[0].write_bytes(self.feeds[name].tobytes())
             options += paths
         else:
-            indexes = sorted(random.sample(range(len(self.cluster.list_processes("worker"))), IMPORT_FILE_COUNT))
-            parts = zip(indexes, numpy.array_split(self.feeds[name], IMPORT_FILE_COUNT))
-            paths = [self.cluster.write_import_file(index, 0, name, part.tobytes()) for index, part in parts]
+            paths = self.write_import_files(name, random)
+            if not paths:
+                return False
             options += ["--glob", name]
         fields = {"label": "load", "name": name, "request": {"method": method}}
         operation = self.workload.run_command(command, name, *options, "--record-format", "binary", **fields)

@@ -126,7 +126,8 @@ def mistype_commands(night):
     wait_until_sorted(night)
     name, run = f"sorted-{night.name}", night.cluster.run
     # An export that is submitted while the put runs waits for its result, and so is refused. The rerun must succeed.
-    night.expected_errors.append((EXIT_REFUSED, rf"input {name} lacks the result of the earlier job put-"))
+    pattern = rf"input {name} lacks the result of the earlier job put-\S+, which has ended with state=failed"
+    night.expect_error(EXIT_REFUSED, pattern)
     run("put", name, "-", "--replace", expected_exit_code=EXIT_INVALID_INPUT)
     run("expire", "--prefix", "", "--older-than", "1ms", expected_exit_code=EXIT_INVALID_INPUT)
     if night.script.is_in_place:

@@ -46,6 +46,8 @@ class Profile:
     merges: MergeSettings | None = None
     # Keys of DIRECTED_FAULTS.
     directed_faults: tuple = ()
+    # The free space of each worker before each fault, as a multiple of what a merge reserves there.
+    free_space_factor: float | None = None
 
 
 SMALL_WORKERS = Profile(
