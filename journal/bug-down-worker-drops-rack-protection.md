@@ -23,3 +23,25 @@ history that has parity already.
 `put`, `import` and `generate` may encode it twice. The header has a new field.
 
 **Tests.** test_replacement_racks.py.
+
+## Residues and regressions of that fix
+
+**Found by.** An independent tester of the sort's fixes, which is a model.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A merge during a drain, or beside a worker without `rack`, ended rack protection for good | The field was cleared whenever the workers of the moment allowed no protection | It is always inherited. `check_rack_protection` refuses a job that would lose what the old dataset has |
+| With a rack down, a replacement that asked for fewer replicas failed | The commit required the previous tolerance | It requires the lower of that and the request |
+| A merge failed if failure domains spanned racks | Parity has no layout for them | A default sort keeps the replicas. A request for parity is refused at once |
+| A replacement failed after up to 32 encodings if a rack had full disks | Admission counted domains, not racks | The same check, without the full disks. An encoding is not repeated for racks that have no room |
+| A load with `--parity` failed late for space | Only the sort knew of narrow groups | Loads set the field at their start, and reserve for that parity |
+
+Counting the workers without `rack` as one more rack would let the job succeed, but a group could then have three columns
+in the rack in which they really stand. Parity across domains that span racks would need other rings: they are built from
+sets of whole domains, of which a rack may touch only two.
+
+**Cost.** Such a replacement is refused until the worker has its `rack`, or the drain has moved the old dataset. If a rack
+has grown beyond 75% for good, the history needs a new name or one sort with `--replicas 1`. The first replacement of a
+dataset still gets no rack protection beside a rack of over 60%, where only small datasets survive one, by chance.
+
+**Tests.** test_replacement_racks.py.

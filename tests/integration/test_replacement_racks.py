@@ -1,11 +1,14 @@
 """A dataset that survives the loss of a rack is replaced only by one that does too."""
 
 import pytest
-from harness.program import EXIT_FAILED
+from harness.program import EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
+from harness.small_disks import set_free_space, use_small_disks
 from harness.stored_files import wait_for_phase
+from harness.waiting import wait_until
 
 RECORDS = make_records(100_000)
+MERGE = ["sort", "history", "history", "--replace"]
 
 
 @pytest.fixture
@@ -21,6 +24,20 @@ def start_with_history(start_cluster):
 
 def survives_rack_loss(cluster):
     return cluster.list_datasets()["history"]["survives_rack_loss"]
+
+
+def prepare_replacement(cluster, command, records=RECORDS):
+    """Writes the input of `command`, and returns its arguments."""
+    path = cluster.write_import_file(0, 0, "feed", records) if command in ("put", "import") else None
+    sources = {"sort": ["history"], "put": [path], "generate": ["--records", len(records) // 100],
+               "import": ["--glob", "feed", "--worker", "worker-0"]}
+    return [command, "history", *sources[command], "--replace"]
+
+
+def assert_refused_early(cluster, arguments, cause):
+    assert cause in cluster.run(*arguments, "--job-id", "refused", expected_exit_code=EXIT_REFUSED).stderr
+    assert not {"exchange", "generate", "upload", "copy", "commit"} & set(
+        cluster.run_json("status", "refused").get("phases", {}))
 
 
 @pytest.mark.parametrize("nodes, racks", [(12, 4), (10, 2)])
@@ -58,10 +75,7 @@ def test_loaded_replacement_survives_a_rack_while_a_worker_is_down(
 ):
     cluster = start_with_history(nodes, racks)
     cluster.kill_workers_and_wait(1)
-    path = cluster.write_import_file(0, 0, "feed", RECORDS)
-    sources = {"put": [path], "generate": ["--records", 100_000],
-               "import": ["--glob", "feed", "--worker", "worker-0"]}
-    cluster.run(command, "history", *sources[command], protection, "--replace")
+    cluster.run(*prepare_replacement(cluster, command), protection)
     assert survives_rack_loss(cluster)
     cluster.run("verify", "history")
 
@@ -81,7 +95,7 @@ def test_replicas_of_a_merge_cross_two_racks_that_have_become_unequal(start_with
 def test_merge_during_a_drain_does_not_leave_one_copy(start_with_history):
     cluster = start_with_history(2, 2)
     cluster.run("nodes", "drain", "worker-1")
-    result = cluster.run("sort", "history", "history", "--replace", "--replicas", 2, expected_exit_code=EXIT_FAILED)
+    result = cluster.run("sort", "history", "history", "--replace", "--replicas", 2, expected_exit_code=EXIT_REFUSED)
     assert "would replace dataset history" in result.stderr and survives_rack_loss(cluster)
 
 
@@ -127,7 +141,6 @@ def start_with_locations(start_cluster, racks, failure_domains=""):
     return cluster
 
 
-@pytest.mark.xfail(strict=True, reason="the previous tolerance is required although the request is lower")
 def test_replacement_may_have_fewer_replicas_while_a_rack_is_down(start_with_history):
     cluster = start_with_history(6, 2)
     cluster.run("sort", "history", "history", "--replace", "--replicas", 3)
@@ -136,19 +149,125 @@ def test_replacement_may_have_fewer_replicas_while_a_rack_is_down(start_with_his
     cluster.run("sort", "history", "history", "--replace", "--replicas", 2)
 
 
-@pytest.mark.xfail(strict=True, reason="parity has no rack layout for failure domains that span racks")
-def test_merge_succeeds_if_failure_domains_span_racks(start_cluster):
+@pytest.mark.parametrize("replica_count", [2, 3])
+def test_merge_keeps_replicas_if_failure_domains_span_racks(start_cluster, replica_count):
     cluster = start_with_locations(start_cluster, "aaaaabbbbb", "pqrstpqrst")
-    cluster.run("generate", "history", "--records", 200_000)
-    cluster.run("sort", "history", "history", "--replace")
+    cluster.put_bytes("history", RECORDS, "--replicas", replica_count)
+    assert_refused_early(cluster, [*MERGE, "--parity"], "each failure_domain to lie in one rack")
+    cluster.run(*MERGE)
+    assert cluster.list_datasets()["history"]["tolerated_loss_count"] == replica_count - 1
+    cluster.kill_workers_and_wait(*range(5))
+    assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS))
 
 
-@pytest.mark.xfail(strict=True, reason="a merge during the drain clears keeps_rack_protection")
+def test_merge_has_parity_if_each_failure_domain_is_several_racks(start_cluster):
+    cluster = start_with_locations(start_cluster, "abcdefghij", "ppqqrrsstt")
+    cluster.put_bytes("history", RECORDS)
+    cluster.run(*MERGE)
+    assert survives_rack_loss(cluster) and cluster.list_datasets()["history"]["tolerated_loss_count"] == 2
+
+
 def test_rack_protection_returns_after_a_merge_during_a_drain(start_with_history):
     cluster = start_with_history(7, 2)
-    for action in ("drain", "undrain"):
-        cluster.run("sort", "history", "history", "--replace")
-        for worker in ("worker-1", "worker-3"):
-            cluster.run("nodes", action, worker)
+    cluster.run(*MERGE)
+    for worker in ("worker-1", "worker-3"):
+        cluster.run("nodes", "drain", worker)
+    # Once it has lost its files on these workers, the history survives no rack.
+    cluster.kill_workers_and_wait(1, 3)
+    cluster.run("repair")
+    assert not survives_rack_loss(cluster)
+    assert "rack_protection_missing" in cluster.run_json(*MERGE)["counters"]
+    cluster.start()
+    for worker in ("worker-1", "worker-3"):
+        cluster.run("nodes", "undrain", worker)
     cluster.run("repair")
     assert survives_rack_loss(cluster)
+
+
+def restart_in_racks(cluster, racks):
+    """An empty string in `racks` removes the setting."""
+
+    def list_outdated_indexes():
+        nodes = cluster.list_nodes().values()
+        return [index for index, node in enumerate(nodes) if node.get("rack", "") != racks[index]]
+
+    for index in list_outdated_indexes():
+        cluster.kill("worker", index)
+        cluster.configure("worker", index, rack=racks[index] or None)
+    cluster.start()
+    wait_until(lambda: not list_outdated_indexes(), "the workers have registered their racks")
+
+
+@pytest.mark.parametrize("command", ["sort", "put", "generate", "import"])
+@pytest.mark.parametrize("is_first_replacement", [True, False])
+def test_replacement_is_refused_while_a_worker_has_no_rack(start_cluster, command, is_first_replacement):
+    cluster = start_with_locations(start_cluster, "aaabbb")
+    cluster.put_bytes("history", RECORDS)
+    if not is_first_replacement:
+        cluster.run(*MERGE)
+    arguments = [*prepare_replacement(cluster, command), "--parity"]
+    restart_in_racks(cluster, [*"aaabb", ""])
+    assert_refused_early(cluster, arguments, "worker worker-5 has no rack")
+    restart_in_racks(cluster, "aaabbb")
+    cluster.run(*arguments)
+    assert survives_rack_loss(cluster)
+
+
+def test_merge_is_refused_while_a_drain_leaves_one_large_rack(start_cluster):
+    cluster = start_with_locations(start_cluster, "aaaabbbb")
+    # The history has no file on the draining workers, so no repair changes it.
+    for index in (1, 2, 3, 5, 6, 7):
+        cluster.run("nodes", "drain", f"worker-{index}")
+    cluster.put_bytes("history", RECORDS)
+    for index in (1, 2, 3):
+        cluster.run("nodes", "undrain", f"worker-{index}")
+    assert_refused_early(cluster, MERGE, "one rack has over 75%")
+    assert survives_rack_loss(cluster)
+
+
+def test_rack_protection_returns_with_the_rack_settings(start_cluster):
+    cluster = start_with_locations(start_cluster, "aaabbb")
+    cluster.put_bytes("history", RECORDS)
+    cluster.run(*MERGE)
+    restart_in_racks(cluster, [""] * 6)
+    assert "rack_protection_missing" in cluster.run_json(*MERGE)["counters"]
+    restart_in_racks(cluster, "aaabbb")
+    cluster.run("repair")
+    assert survives_rack_loss(cluster)
+
+
+@pytest.fixture
+def small_cluster(start_cluster):
+    """The workers with odd indexes are one of two racks."""
+    with use_small_disks(start_cluster(nodes=6, racks=2, disks=1, memory="64MiB")) as cluster:
+        cluster.put_bytes("history", RECORDS)
+        yield cluster
+
+
+@pytest.mark.parametrize("command", ["sort", "put", "generate", "import"])
+def test_replacement_is_refused_if_a_rack_is_full(small_cluster, command):
+    arguments = prepare_replacement(small_cluster, command)
+    set_free_space(small_cluster, 500_000, worker_indexes=[1, 3, 5])
+    assert_refused_early(small_cluster, [*arguments, "--parity"], "not enough disk space")
+    if command == "sort":
+        small_cluster.run(*arguments, "--dry-run", expected_exit_code=EXIT_REFUSED)
+
+
+@pytest.mark.parametrize("command", ["put", "generate", "import"])
+def test_load_is_admitted_only_with_room_for_narrow_groups(small_cluster, command):
+    """Each worker gets 20 MB of records, and at least as much parity."""
+    arguments = [*prepare_replacement(small_cluster, command, RECORDS * 12), "--parity"]
+    set_free_space(small_cluster, 35e6)
+    assert_refused_early(small_cluster, arguments, "not enough disk space")
+    set_free_space(small_cluster, 70e6)
+    small_cluster.run(*arguments)
+    assert survives_rack_loss(small_cluster)
+
+
+def test_parity_is_not_encoded_repeatedly_if_a_rack_has_no_room(small_cluster):
+    """A stream has no reservation."""
+    set_free_space(small_cluster, 500_000, worker_indexes=[1, 3, 5])
+    result = small_cluster.run("put", "history", "-", "--parity", "--replace", "--job-id", "load",
+                               stdin_bytes=RECORDS, expected_exit_code=EXIT_REFUSED)
+    assert "survives the loss of a rack" in result.stderr
+    assert small_cluster.run_json("status", "load")["counters"]["parity_encoded"] == 1

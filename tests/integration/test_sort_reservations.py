@@ -7,7 +7,7 @@ import pytest
 from harness.api import Api
 from harness.program import EXIT_REFUSED
 from harness.records import make_records
-from harness.small_disks import resize_disk, use_small_disks
+from harness.small_disks import resize_disk, set_free_space, use_small_disks
 from harness.sort_passes import SECOND_PASS, wait_for_passes
 from harness.waiting import wait_until
 
@@ -19,17 +19,6 @@ def start_small_cluster(start_cluster):
     with ExitStack() as teardown:
         options = {"disks": 1, "memory": "128MiB", "failure_timeout": "3s"}
         yield lambda nodes: teardown.enter_context(use_small_disks(start_cluster(nodes=nodes, **options)))
-
-
-def set_free_space(cluster, free_bytes):
-    for disk in cluster.directory.glob("worker-*/disk-*"):
-        resize_disk(disk, shutil.disk_usage(disk).used + int(free_bytes))
-    wait_until(
-        lambda: all(
-            abs(node["disks"][0]["available_bytes"] - free_bytes) < 1e6 for node in cluster.list_nodes().values()
-        ),
-        "the workers have reported their space",
-    )
 
 
 def get_reserved_bytes(cluster, *arguments):

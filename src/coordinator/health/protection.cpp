@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "coordinator/health/racks.h"
 #include "util/numeric.h"
 
 namespace pipesort::coordinator {
@@ -93,22 +92,6 @@ int get_staying_tolerance(const storage::ParityIndex& index, const WorkerMap& wo
     return is_replica_usable(workers, file_id, replica) && !workers.at(replica.worker()).is_draining;
   };
   return Protection(index, workers, is_staying, domain_field).get_dataset_tolerance();
-}
-
-bool must_keep_rack_protection(const std::shared_ptr<const pb::Manifest>& replaced, const WorkerMap& workers) {
-  std::vector<std::string_view> racks;
-  std::vector<std::string_view> staying_racks;
-  for (const auto& [name, worker] : workers) {
-    racks.push_back(worker.rack);
-    if (!worker.is_draining) staying_racks.push_back(worker.rack);
-  }
-  const bool is_possible = can_replicas_cross_racks(
-      staying_racks, can_replicas_cross_racks(racks) ? plan::kMaxKeptRackFraction : plan::kMaxReplicatedRackFraction);
-  if (!replaced || !is_possible) return false;
-  if (replaced->header().keeps_rack_protection()) return true;
-  const auto is_known = [&](std::uint64_t, const pb::Replica& replica) { return workers.contains(replica.worker()); };
-  return replaced->header().tally().record_count() > 0 &&
-         Protection(storage::ParityIndex(replaced), workers, is_known, &WorkerInfo::rack).get_dataset_tolerance() > 0;
 }
 
 int get_requested_tolerance(const pb::DatasetHeader& header) {

@@ -49,10 +49,6 @@ class Protection {
 int get_staying_tolerance(const storage::ParityIndex& index, const WorkerMap& workers,
                           Protection::DomainField domain_field = &WorkerInfo::failure_domain);
 
-// Returns keeps_rack_protection for the output that replaces `replaced`, which may be null. Workers that are down count
-// as up, so that an outage does not end the protection. It is false in a cluster whose racks allow none.
-bool must_keep_rack_protection(const std::shared_ptr<const pb::Manifest>& replaced, const WorkerMap& workers);
-
 // Returns the tolerance that the replica count or the parity count asks for.
 int get_requested_tolerance(const pb::DatasetHeader& header);
 

@@ -3,6 +3,7 @@
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/protection/encoding_tasks.h"
 #include "coordinator/protection/pre_commit.h"
+#include "coordinator/protection/rack_protection.h"
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/needed_workers.h"
 #include "coordinator/tasks/retry_budget.h"
@@ -36,6 +37,7 @@ class GenerateJob final : public Job {
     header.set_dataset_id(context_.get_output_dataset_id());
     header.set_record_size(request_.record_size());
     resolve_protection(request_.replica_count(), request_.parity(), context_.get_workers(), header);
+    inherit_rack_protection(context_.find_replaced_dataset(), context_.get_workers(), header);
     header.mutable_tally()->set_record_count(request_.record_count());
     encoding_pass_count_ = count_encoding_passes();
     generate_files([this](const ReplicaPlacement& placement) {
@@ -93,7 +95,7 @@ class GenerateJob final : public Job {
     }
   }
 
-  SpaceRequirement compute_space(const Targets& targets) const {
+  SpaceRequirement compute_space(const ReplicaPlacement& placement, const Targets& targets) const {
     SpaceRequirement space;
     for (const pb::DataFile* file : list_files(manifest_)) {
       if (!targets.contains(file->id())) continue;
@@ -101,19 +103,24 @@ class GenerateJob final : public Job {
         add_required_space(space, replica, file->record_count() * request_.record_size());
       }
     }
-    return space;
+    return add_rack_parity_space(manifest_.header(), placement, context_.get_workers(), std::move(space));
   }
 
   // Calls `place_files` until its result fits, and generates the replicas of the last call.
   void generate_files(const std::function<Targets(const ReplicaPlacement&)>& place_files) {
-    const auto plan_space = [&](const ReplicaPlacement& placement) { return compute_space(place_files(placement)); };
+    const auto plan_space = [&](const ReplicaPlacement& placement) {
+      return compute_space(placement, place_files(placement));
+    };
     const std::set<std::string> avoided_workers =
         failed_workers_.empty() ? list_unneeded_workers(context_.get_workers(), manifest_.header(),
                                                         request_.record_count() * request_.record_size())
                                 : failed_workers_;
     const DiskIdSet full_disks =
         find_full_disks(context_, manifest_.header().replica_count(), plan_space, avoided_workers);
-    const Targets targets = place_files(make_nonempty_placement(context_.get_workers(), avoided_workers, full_disks));
+    if (tallies_.empty())
+      check_rack_protection(manifest_.header(), context_.find_replaced_dataset(), context_.get_workers(), full_disks);
+    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers(), avoided_workers, full_disks);
+    const Targets targets = place_files(placement);
     TaskSpecs specs;
     std::uint64_t ordinal = 0;
     total_bytes_ = 0;
@@ -133,7 +140,7 @@ class GenerateJob final : public Job {
         total_bytes_ += file->record_count() * request_.record_size();
       }
     }
-    context_.reserve_space(compute_space(targets));
+    context_.reserve_space(compute_space(placement, targets));
     context_.set_phase("generate");
     tasks_.run(std::move(specs), [this, targets](const TaskOutcomes& outcomes) {
       const std::string failure = record_results(outcomes, targets);

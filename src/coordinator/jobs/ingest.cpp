@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "coordinator/jobs/import_layout.h"
+#include "coordinator/protection/rack_protection.h"
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "storage/copied_files.h"
@@ -61,6 +62,7 @@ void Ingest::start(pb::Manifest manifest, std::vector<ImportSource> sources) {
   const pb::DatasetHeader& header = manifest.header();
   header_ = header;
   header_.set_dataset_id(context_.get_output_dataset_id());
+  inherit_rack_protection(context_.find_replaced_dataset(), context_.get_workers(), header_);
   header_.set_parity_unit_record_count(
       choose_unit_record_count(header.tally().record_count(), header.record_size(), context_.get_workers()));
   sources_ = std::move(sources);
@@ -96,9 +98,11 @@ void Ingest::start(pb::Manifest manifest, std::vector<ImportSource> sources) {
 void Ingest::place_within_space(const std::function<void(const ReplicaPlacement&)>& place_files) {
   const auto plan_space = [&](const ReplicaPlacement& placement) {
     place_files(exclude_disks(placement, failed_disks_));
-    return compute_space();
+    return add_rack_parity_space(header_, placement, context_.get_workers(), compute_space());
   };
   const DiskIdSet full_disks = find_full_disks(context_, header_.parity_count() + 1, plan_space);
+  if (indexes_by_file_id_.empty())
+    check_rack_protection(header_, context_.find_replaced_dataset(), context_.get_workers(), full_disks);
   place_files(exclude_disks(make_nonempty_placement(context_.get_workers(), {}, full_disks), failed_disks_));
   assign_fallback_targets(files_, header_.record_size(), context_.get_workers(), find_disks_without_spare_space());
 }

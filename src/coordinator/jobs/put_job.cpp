@@ -7,6 +7,7 @@
 #include "coordinator/jobs/second_replicas.h"
 #include "coordinator/protection/encoding_tasks.h"
 #include "coordinator/protection/pre_commit.h"
+#include "coordinator/protection/rack_protection.h"
 #include "coordinator/protection/replica_tasks.h"
 #include "coordinator/tasks/needed_workers.h"
 #include "coordinator/tasks/retry_budget.h"
@@ -109,6 +110,8 @@ class PutJob final : public Job {
     } else {
       resolve_protection(request_.replica_count(), request_.parity(), context_.get_workers(), header_);
     }
+    // A resumed put has been admitted, and may have written its files.
+    if (!is_resumed_) inherit_rack_protection(context_.find_replaced_dataset(), context_.get_workers(), header_);
     if (request_.expected_bytes() > 0) {
       header_.set_dataset_id(context_.get_output_dataset_id());
       unneeded_workers_ = list_unneeded_workers(context_.get_workers(), header_, request_.expected_bytes());
@@ -116,6 +119,7 @@ class PutJob final : public Job {
     if (request_.parity()) update_duplication(request_.expected_bytes());
     full_disks_ = find_full_disks(context_, get_upload_replica_count(),
                                   std::bind_front(&PutJob::plan_expected_space, this), unneeded_workers_);
+    check_rack_protection(header_, context_.find_replaced_dataset(), context_.get_workers(), full_disks_);
     upload_space_ =
         plan_expected_space(make_nonempty_placement(context_.get_workers(), unneeded_workers_, full_disks_));
     context_.reserve_space(upload_space_);
@@ -361,7 +365,8 @@ class PutJob final : public Job {
     for (std::uint64_t index = 0; index * file_bytes < request_.expected_bytes(); ++index) {
       for (const pb::Replica& replica : place_file(placement, index)) add_required_space(space, replica, file_bytes);
     }
-    return space;
+    // The second replicas of an upload with parity are kept only if there is ample room.
+    return is_duplicating_ ? space : add_rack_parity_space(header_, placement, context_.get_workers(), space);
   }
 
   // A stream has no reservation, so each of its files needs room beside those that are still on their way.

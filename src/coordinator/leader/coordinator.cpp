@@ -256,11 +256,10 @@ pb::Prediction Coordinator::predict_sort(const pb::SortRequest& request) const {
   state_->queue.check_names(job_request);
   const auto get_manifest = [&](const std::string& name) { return cluster.datasets.get_by_name(name)->get_manifest(); };
   const WorkerMap& workers = cluster.membership.get_workers();
-  SortParameters parameters = resolve_sort_parameters(request, get_manifest, workers);
-  parameters.shape.keeps_rack_protection =
-      cluster.datasets.has_name(request.output()) && must_keep_rack_protection(get_manifest(request.output()), workers);
-  return check_and_predict_sort(parameters, workers,
-                                state_->queue.has_budget_holder() ? SpaceLedger(workers) : cluster.space);
+  const ManifestPointer replaced =
+      cluster.datasets.has_name(request.output()) ? get_manifest(request.output()) : nullptr;
+  return check_and_predict_sort(resolve_sort_parameters(request, get_manifest, workers, {}, replaced), replaced,
+                                workers, state_->queue.has_budget_holder() ? SpaceLedger(workers) : cluster.space);
 }
 
 pb::PutAllocation Coordinator::allocate_put_files(const std::string& job_id, const pb::PutAllocationRequest& request) {

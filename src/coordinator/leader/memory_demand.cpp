@@ -90,9 +90,10 @@ std::optional<std::size_t> choose_reserve_budget(const JobContext& context, cons
   }
   if (size.byte_count > workers.size() * (reserve_bytes / kReserveBytesPerDataByte)) return std::nullopt;
   if (!request.has_sort()) return min_bytes;
-  const std::optional<std::size_t> sort_bytes = choose_sort_budget(
-      resolve_sort_parameters(request.sort(), std::bind_front(&JobContext::get_input, &context), workers), workers,
-      reserve_bytes);
+  const std::optional<std::size_t> sort_bytes =
+      choose_sort_budget(resolve_sort_parameters(request.sort(), std::bind_front(&JobContext::get_input, &context),
+                                                 workers, {}, context.find_replaced_dataset()),
+                         workers, reserve_bytes);
   return sort_bytes ? std::optional(std::max(*sort_bytes, min_bytes)) : std::nullopt;
 }
 

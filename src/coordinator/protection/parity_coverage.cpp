@@ -2,7 +2,6 @@
 
 #include <unordered_map>
 
-#include "coordinator/health/racks.h"
 #include "storage/parity/index.h"
 #include "util/numeric.h"
 
@@ -22,10 +21,9 @@ void ParityCoverage::visit_units(Self& self, const pb::ParityGroup& group, Funct
 }
 
 ParityCoverage::ParityCoverage(const pb::Manifest& manifest, const WorkerMap& workers, int required_tolerance,
-                               DrainPolicy policy) {
+                               bool covers_racks, DrainPolicy policy) {
   std::unordered_map<std::uint64_t, const std::string*> domains;
   std::unordered_map<std::uint64_t, const std::string*> racks;
-  const bool covers_racks = can_parity_survive_rack_loss(workers, get_rack_policy(manifest.header()));
   const auto add_domain = [&](const pb::DataFile& file, bool accepts_draining) {
     for (const pb::Replica& replica : file.replicas()) {
       if (!is_replica_usable(workers, file.id(), replica)) continue;

@@ -10,10 +10,11 @@ namespace pipesort::coordinator {
 // Finds the units of a manifest that are in no parity group of a given tolerance. Not thread-safe.
 class ParityCoverage {
  public:
-  // `manifest` needs parity_unit_record_count. A group must also survive the loss of a rack if the cluster allows that.
+  // `manifest` needs parity_unit_record_count. With `covers_racks`, a group must also survive the loss of a rack.
   // Under DrainPolicy::kVacate, which is that of a repair, a parity file on a draining worker counts as lost. Takes
   // time linear in the number of units.
-  ParityCoverage(const pb::Manifest& manifest, const WorkerMap& workers, int required_tolerance, DrainPolicy policy);
+  ParityCoverage(const pb::Manifest& manifest, const WorkerMap& workers, int required_tolerance, bool covers_racks,
+                 DrainPolicy policy);
 
   // Returns the ascending indexes of the units of a data file that are in no such group.
   std::vector<std::uint32_t> list_uncovered_units(std::uint64_t file_id) const;

@@ -6,6 +6,7 @@
 #include "coordinator/health/racks.h"
 #include "coordinator/protection/encoding_tasks.h"
 #include "coordinator/protection/parity_coverage.h"
+#include "coordinator/protection/rack_protection.h"
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/job_support.h"
 #include "coordinator/tasks/worker_selection.h"
@@ -181,7 +182,9 @@ void ParityEncoding::start_attempt() {
   const int tolerance = std::min(required_tolerance_, domain_count - 1);
   const std::string shortage = fmt::format("only failure_domain_count={} accept data", domain_count);
   if (tolerance <= 0) return finish(shortage);
-  const ParityCoverage coverage(result_.manifest, workers, tolerance, policy_);
+  const pb::DatasetHeader& header = result_.manifest.header();
+  const bool covers_racks = can_parity_survive_rack_loss(workers, get_rack_policy(header));
+  const ParityCoverage coverage(result_.manifest, workers, tolerance, covers_racks, policy_);
   PendingUnits pending = list_pending_units(result_.manifest, coverage, workers);
   result_.has_changed |= coverage.remove_replaced_groups(result_.manifest) > 0;
   if (pending.specs.empty()) return finish(tolerance < required_tolerance_ ? shortage : "");
@@ -189,11 +192,21 @@ void ParityEncoding::start_attempt() {
 
   if (std::cmp_less_equal(make_placement(workers, avoided_workers_).get_domain_count(), tolerance))
     avoided_workers_.clear();
-  const pb::DatasetHeader& header = result_.manifest.header();
   const auto plan_placement_space = [&](const ReplicaPlacement& placement) {
     return plan_space(choose_nodes(pending, placement, workers, header), header, pending.byte_count, other_space_);
   };
   const DiskIdSet full_disks = find_full_disks(context_, tolerance + 1, plan_placement_space, avoided_workers_);
+  // A further attempt would only add more groups that do not survive a rack.
+  if (attempt_count_ > 1 && covers_racks && !full_disks.empty() &&
+      !describe_rack_obstacle(header, workers, full_disks).empty() &&
+      list_pending_units(result_.manifest,
+                         ParityCoverage(result_.manifest, workers, tolerance, /*covers_racks=*/false, policy_), workers)
+          .specs.empty()) {
+    result_.is_out_of_space = true;
+    return finish(fmt::format(
+        "not enough disk space on {} disks for parity that survives the loss of a rack, among them worker {} disk {}",
+        full_disks.size(), full_disks.begin()->first, full_disks.begin()->second));
+  }
   const std::vector<ParityNode> nodes =
       choose_nodes(pending, make_placement(workers, avoided_workers_, full_disks), workers, header);
   try {

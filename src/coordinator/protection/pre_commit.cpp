@@ -7,6 +7,7 @@
 #include "coordinator/health/protection.h"
 #include "coordinator/health/racks.h"
 #include "coordinator/protection/parity_tasks.h"
+#include "coordinator/protection/rack_protection.h"
 #include "coordinator/protection/replica_tasks.h"
 #include "coordinator/tasks/file_replicas.h"
 #include "storage/files/stored_files.h"
@@ -48,12 +49,6 @@ int get_tolerance(ManifestPointer manifest, const WorkerMap& workers) {
   return Protection(storage::ParityIndex(std::move(manifest)), workers).get_dataset_tolerance();
 }
 
-bool survives_rack_loss(ManifestPointer manifest, const WorkerMap& workers) {
-  const storage::ParityIndex index(std::move(manifest));
-  return Protection(index, workers, std::bind_front(is_replica_usable, std::cref(workers)), &WorkerInfo::rack)
-             .get_dataset_tolerance() > 0;
-}
-
 bool has_file_in_one_rack(const pb::Manifest& manifest, const WorkerMap& workers) {
   ReplicationTarget target = get_replication_target(manifest.header(), workers);
   target.crosses_racks |= manifest.header().keeps_rack_protection();
@@ -86,8 +81,7 @@ void PreCommit::start(pb::Manifest manifest, Callback on_done) {
   result_ = {.manifest = std::move(manifest)};
   pb::DatasetHeader& header = *result_.manifest.mutable_header();
   header.set_dataset_id(context_.get_output_dataset_id());
-  header.set_keeps_rack_protection(get_requested_tolerance(header) > 0 &&
-                                   must_keep_rack_protection(context_.find_replaced_dataset(), context_.get_workers()));
+  inherit_rack_protection(context_.find_replaced_dataset(), context_.get_workers(), header);
   on_done_ = std::move(on_done);
   failed_rebuild_count_ = 0;
   has_repeated_encoding_ = false;
@@ -298,13 +292,17 @@ std::string PreCommit::check_protection() {
   std::string failure;
   if (tolerance_ < std::min(kRequiredParityTolerance, get_reachable_tolerance(header, workers))) {
     failure = "some units have no parity";
-  } else if (const int previous = replaced ? get_tolerance(replaced, workers) : 0; tolerance_ < previous) {
+  } else if (const int previous = replaced ? get_tolerance(replaced, workers) : 0;
+             tolerance_ < std::min(previous, get_requested_tolerance(header))) {
     failure = fmt::format("the output has tolerated_loss_count={}, and would replace dataset {} with {}", tolerance_,
                           replaced->header().name(), previous);
   } else if (lacks_rack_protection_ && replaced && replaced->header().tally().record_count() > 0 &&
              survives_rack_loss(replaced, workers)) {
     failure = fmt::format("the output does not survive the loss of a rack, and would replace dataset {}, which does",
                           replaced->header().name());
+    if (const std::string obstacle = describe_rack_obstacle(header, workers); !obstacle.empty()) {
+      return fmt::format("{}: {}", failure, obstacle);
+    }
   } else if (can_improve_parity() && !std::exchange(has_repeated_encoding_, true)) {
     // Workers may have returned since the encoding.
     failure = "the output has less parity than the live workers allow";

@@ -7,6 +7,7 @@
 #include "coordinator/health/protection.h"
 #include "coordinator/health/racks.h"
 #include "coordinator/protection/encoding_tasks.h"
+#include "coordinator/protection/rack_protection.h"
 #include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/inherited_order.h"
 #include "coordinator/tasks/worker_selection.h"
@@ -38,13 +39,24 @@ std::uint32_t resolve_output_replica_count(std::uint32_t requested_count, std::u
   return requested_count;
 }
 
-bool resolve_parity(const pb::SortRequest& request, std::uint32_t input_replica_count, const WorkerMap& workers,
+bool resolve_parity(const pb::SortRequest& request, bool is_default, const WorkerMap& workers,
                     const pb::SortProgress& progress) {
   if (progress.parity_unit_record_count() > 0) return true;
   if (progress.round_count() > 0) return false;
   if (request.parity()) validate_parity_request(request.replica_count(), workers);
-  return request.parity() || (request.replica_count() == 0 &&
-                              plan::is_parity_default(input_replica_count, count_known_failure_domains(workers)));
+  return request.parity() || (request.replica_count() == 0 && is_default);
+}
+
+// Returns whether `replaced` survives a rack by its replicas, on workers on which parity cannot.
+bool needs_replicas_for_racks(const ManifestPointer& replaced, const WorkerMap& workers) {
+  if (!replaced || replaced->header().parity_count() > 0) return false;
+  pb::DatasetHeader replicated = replaced->header();
+  pb::DatasetHeader encoded;
+  encoded.set_parity_count(storage::kMaxParityCount);
+  if (describe_rack_obstacle(encoded, workers).empty() || !describe_rack_obstacle(replicated, workers).empty())
+    return false;
+  inherit_rack_protection(replaced, workers, replicated);
+  return replicated.keeps_rack_protection();
 }
 
 // Returns the shape of the records that are left to write.
@@ -246,7 +258,8 @@ std::string describe_uneven_input(const SortParameters& parameters, const Worker
 }
 
 SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const ManifestLookup& get_manifest,
-                                       const WorkerMap& workers, const pb::SortProgress& progress) {
+                                       const WorkerMap& workers, const pb::SortProgress& progress,
+                                       const ManifestPointer& replaced) {
   const pb::SortRequest request = inherit_order(submitted, get_manifest);
   SortParameters parameters{
       .inputs = resolve_sort_inputs(request, get_manifest), .key = request.key(), .unique = request.unique()};
@@ -259,8 +272,12 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
     record_count += input.manifest->header().tally().record_count();
     replica_counts.insert(std::max(1U, input.manifest->header().replica_count()));
   }
-  const std::uint32_t max_replica_count = *replica_counts.rbegin();
-  const bool has_parity = resolve_parity(request, max_replica_count, workers, progress);
+  const bool needs_replicas = needs_replicas_for_racks(replaced, workers);
+  const std::uint32_t max_replica_count =
+      std::max(*replica_counts.rbegin(), needs_replicas ? replaced->header().replica_count() : 0);
+  const bool has_parity = resolve_parity(
+      request, !needs_replicas && plan::is_parity_default(max_replica_count, count_known_failure_domains(workers)),
+      workers, progress);
   parameters.shape = {
       .record_count = record_count,
       .record_size = static_cast<std::uint32_t>(format.get_record_size()),
@@ -269,9 +286,20 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
           has_parity ? 1 : resolve_output_replica_count(request.replica_count(), max_replica_count, workers),
       .has_output_parity = has_parity,
       .exchange_route = request.exchange_route()};
+  pb::DatasetHeader protection = describe_output_protection(parameters.shape);
+  inherit_rack_protection(replaced, workers, protection);
+  parameters.shape.keeps_rack_protection = protection.keeps_rack_protection();
   describe_input_parity(parameters.inputs, parameters.shape);
   mark_presorted_inputs(format.get_fields(), parameters.inputs, parameters.shape);
   return parameters;
+}
+
+pb::DatasetHeader describe_output_protection(const plan::SortShape& shape) {
+  pb::DatasetHeader header;
+  header.set_replica_count(shape.output_replica_count);
+  header.set_parity_count(shape.has_output_parity ? storage::kMaxParityCount : 0);
+  header.set_keeps_rack_protection(shape.keeps_rack_protection);
+  return header;
 }
 
 SortAdmission plan_admission(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
@@ -333,13 +361,14 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
   return admission;
 }
 
-pb::Prediction check_and_predict_sort(const SortParameters& parameters, const WorkerMap& workers,
-                                      const SpaceLedger& ledger) {
+pb::Prediction check_and_predict_sort(const SortParameters& parameters, const ManifestPointer& replaced,
+                                      const WorkerMap& workers, const SpaceLedger& ledger) {
   if (const std::optional<UnmetPrecondition> precondition = find_unmet_precondition(parameters, workers)) {
     throw Error(ErrorCode::kFailed, "{}", precondition->description);
   }
   const SortAdmission admission =
       plan_admission(parameters, list_sort_candidates(parameters, workers, ledger, ""), ledger, "");
+  check_rack_protection(describe_output_protection(parameters.shape), replaced, workers, admission.full_disks);
   ledger.check_space("", admission.requirement);
   pb::Prediction prediction = admission.model.prediction;
   if (std::string cause = describe_uneven_input(parameters, workers); !cause.empty())

@@ -29,9 +29,14 @@ struct SortParameters {
 };
 
 // Throws InvalidInputError if the inputs do not fit each other or the key, or the request asks for more replicas than
-// the known workers have failure domains. A sort that has `progress` keeps its kind of protection.
+// the known workers have failure domains. A sort that has `progress` keeps its kind of protection. `replaced`
+// is the dataset that has the output's name, or null.
 SortParameters resolve_sort_parameters(const pb::SortRequest& request, const ManifestLookup& get_manifest,
-                                       const WorkerMap& workers, const pb::SortProgress& progress = {});
+                                       const WorkerMap& workers, const pb::SortProgress& progress = {},
+                                       const ManifestPointer& replaced = nullptr);
+
+// Returns a header that has only the fields for the protection of the output.
+pb::DatasetHeader describe_output_protection(const plan::SortShape& shape);
 
 // What a sort needs from the workers that receive its ranges.
 struct SortAdmission {
@@ -62,8 +67,9 @@ pb::NodeHardware get_usable_hardware(const WorkerInfo& worker);
 std::string describe_uneven_input(const SortParameters& parameters, const WorkerMap& workers);
 
 // The dry run. Throws InsufficientSpaceError, and Error if no worker accepts data or some input has no usable replica.
-pb::Prediction check_and_predict_sort(const SortParameters& parameters, const WorkerMap& workers,
-                                      const SpaceLedger& ledger);
+// Also throws as check_rack_protection() does.
+pb::Prediction check_and_predict_sort(const SortParameters& parameters, const ManifestPointer& replaced,
+                                      const WorkerMap& workers, const SpaceLedger& ledger);
 
 // Why a round cannot start.
 struct UnmetPrecondition {

@@ -198,11 +198,15 @@ class Cluster(ClusterDirectory):
             return False
 
     def configure(self, role, index, **values):
-        """Sets top-level keys in the configuration file of a worker or coordinator, for its next start."""
+        """Sets top-level keys in the configuration file of a worker or coordinator, for its next start.
+
+        A value of None removes its key.
+        """
         path = Path(self.get_process(role, index)["config"])
         text = path.read_text()
         for key, value in values.items():
-            text = f"{key} = {json.dumps(value)}\n" + re.sub(rf"(?m)^{key} = .*\n", "", text)
+            line = "" if value is None else f"{key} = {json.dumps(value)}\n"
+            text = line + re.sub(rf"(?m)^{key} = .*\n", "", text)
         path.write_text(text)
 
     def list_descriptors(self, role, index):

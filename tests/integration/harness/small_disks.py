@@ -5,6 +5,7 @@ import subprocess
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
+from harness.waiting import wait_until
 
 INITIAL_DISK_BYTES = 10**9
 
@@ -31,6 +32,20 @@ def sum_file_sizes(directory):
 
 def resize_disk(directory, size_bytes):
     subprocess.run(["mount", "-o", f"remount,size={size_bytes}", directory], check=True)
+
+
+def set_free_space(cluster, free_bytes, worker_indexes=None):
+    """Resizes the only disk of each worker, or of those with `worker_indexes`."""
+    indexes = worker_indexes or range(len(cluster.list_nodes()))
+    for index in indexes:
+        [disk] = cluster.list_disks(index)
+        resize_disk(disk, shutil.disk_usage(disk).used + int(free_bytes))
+
+    def have_workers_reported():
+        nodes = cluster.list_nodes()
+        return all(abs(nodes[f"worker-{index}"]["disks"][0]["available_bytes"] - free_bytes) < 1e6 for index in indexes)
+
+    wait_until(have_workers_reported, "the workers have reported their space")
 
 
 @contextmanager

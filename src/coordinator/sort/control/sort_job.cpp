@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/health/protection.h"
+#include "coordinator/protection/rack_protection.h"
 #include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/sort_progress.h"
 #include "coordinator/sort/unique_keys.h"
@@ -19,11 +19,8 @@ constexpr std::uint32_t kAbortedRoundsPerRound = 4;
 
 SortParameters resolve_parameters(const pb::SortRequest& request, const JobContext& context,
                                   const pb::SortProgress& progress) {
-  SortParameters parameters = resolve_sort_parameters(request, std::bind_front(&JobContext::get_input, &context),
-                                                      context.get_workers(), progress);
-  parameters.shape.keeps_rack_protection =
-      must_keep_rack_protection(context.find_replaced_dataset(), context.get_workers());
-  return parameters;
+  return resolve_sort_parameters(request, std::bind_front(&JobContext::get_input, &context), context.get_workers(),
+                                 progress, context.find_replaced_dataset());
 }
 
 std::set<std::string> list_evicted_workers(const pb::SortProgress& progress, const WorkerMap& workers) {
@@ -221,6 +218,10 @@ void SortJob::start_round() {
   const SortAdmission admission =
       plan_admission(parameters_, receivers, context_.get_space_ledger(), context_.get_job_id(),
                      is_admitted_ ? std::optional(count_finished_records(progress_)) : std::nullopt);
+  if (!is_admitted_) {
+    check_rack_protection(describe_output_protection(parameters_.shape), context_.find_replaced_dataset(),
+                          context_.get_workers(), admission.full_disks);
+  }
   exclude_full_disks(admission.full_disks, context_.get_workers(), plan);
   if (!admission.full_disks.empty()) {
     const auto& [worker, disk_index] = *admission.full_disks.begin();

@@ -1,0 +1,106 @@
+#include "coordinator/protection/rack_protection.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "coordinator/health/protection.h"
+#include "coordinator/health/racks.h"
+#include "coordinator/protection/encoding_tasks.h"
+#include "coordinator/tasks/worker_selection.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// Workers that are down or draining count, and a minority may lack its rack.
+bool has_balanced_racks(const WorkerMap& workers) {
+  std::vector<std::string_view> racks;
+  for (const auto& [name, worker] : workers) {
+    if (!worker.rack.empty()) racks.push_back(worker.rack);
+  }
+  return 2 * racks.size() > workers.size() && can_replicas_cross_racks(racks);
+}
+
+bool must_keep_rack_protection(const ManifestPointer& replaced, const WorkerMap& workers) {
+  if (!replaced) return false;
+  if (replaced->header().keeps_rack_protection()) return true;
+  // Beside a large rack, only a small dataset survives, by chance.
+  if (replaced->header().tally().record_count() == 0 || !has_balanced_racks(workers)) return false;
+  const auto is_known = [&](std::uint64_t, const pb::Replica& replica) { return workers.contains(replica.worker()); };
+  return Protection(storage::ParityIndex(replaced), workers, is_known, &WorkerInfo::rack).get_dataset_tolerance() > 0;
+}
+
+}  // namespace
+
+bool survives_rack_loss(const ManifestPointer& manifest, const WorkerMap& workers) {
+  const storage::ParityIndex index(manifest);
+  return Protection(index, workers, std::bind_front(is_replica_usable, std::cref(workers)), &WorkerInfo::rack)
+             .get_dataset_tolerance() > 0;
+}
+
+void inherit_rack_protection(const ManifestPointer& replaced, const WorkerMap& workers, pb::DatasetHeader& header) {
+  header.set_keeps_rack_protection(get_requested_tolerance(header) > 0 && must_keep_rack_protection(replaced, workers));
+}
+
+std::string describe_rack_obstacle(const pb::DatasetHeader& header, const WorkerMap& workers,
+                                   const DiskIdSet& full_disks) {
+  std::vector<const WorkerInfo*> receivers;
+  std::vector<std::string_view> racks;
+  std::map<std::string_view, std::set<std::string_view>> domains_by_rack;
+  int max_domain_count = 0;
+  for (const WorkerInfo* worker : list_writable_workers(workers)) {
+    if (worker->list_writable_disks(full_disks).empty()) continue;
+    if (worker->rack.empty()) return fmt::format("worker {} has no rack; set it, or drain the worker", worker->name);
+    receivers.push_back(worker);
+    racks.push_back(worker->rack);
+    domains_by_rack[worker->rack].insert(worker->failure_domain);
+    max_domain_count = std::max(max_domain_count, static_cast<int>(domains_by_rack[worker->rack].size()));
+  }
+  // Any placement in distinct failure domains survives such racks.
+  if (domains_by_rack.size() > 1 && max_domain_count <= get_requested_tolerance(header)) return {};
+  if (!can_replicas_cross_racks(racks, plan::kMaxKeptRackFraction)) {
+    return fmt::format("one rack has over {:.0f}% of the worker_count={} that accept data",
+                       100 * plan::kMaxKeptRackFraction, racks.size());
+  }
+  if (header.parity_count() > 0 &&
+      !plan::can_spread_over_racks(list_locations(receivers), plan::RackPolicy::kRequiredSpread)) {
+    return "parity needs each failure_domain to lie in one rack; ask for replicas";
+  }
+  return {};
+}
+
+void check_rack_protection(const pb::DatasetHeader& header, const ManifestPointer& replaced, const WorkerMap& workers,
+                           const DiskIdSet& full_disks) {
+  if (!header.keeps_rack_protection() || !replaced || replaced->header().tally().record_count() == 0) return;
+  const std::string obstacle = describe_rack_obstacle(header, workers, full_disks);
+  if (obstacle.empty() || !survives_rack_loss(replaced, workers)) return;
+  const std::string refusal =
+      fmt::format("the output cannot survive the loss of a rack, and would replace dataset {}, which does",
+                  replaced->header().name());
+  if (const std::string cause = describe_rack_obstacle(header, workers); !cause.empty()) {
+    throw RefusedError("{}: {}", refusal, cause);
+  }
+  throw InsufficientSpaceError("{}: not enough disk space on {} disks, among them worker {} disk {}", refusal,
+                               full_disks.size(), full_disks.begin()->first, full_disks.begin()->second);
+}
+
+SpaceRequirement add_rack_parity_space(const pb::DatasetHeader& header, const ReplicaPlacement& placement,
+                                       const WorkerMap& workers, SpaceRequirement space) {
+  if (!header.keeps_rack_protection() || header.parity_count() == 0 || placement.get_domain_count() < 2) return space;
+  std::vector<ParityNode> nodes;
+  for (const PlacementNode& node : placement.get_nodes()) {
+    const auto entry = space.find(node.name);
+    const std::uint64_t bytes = entry == space.end() ? 0 : std::reduce(entry->second.begin(), entry->second.end());
+    nodes.push_back({&workers.at(node.name), node.disk_indexes, static_cast<double>(bytes)});
+  }
+  const std::vector<double> parity_bytes = estimate_parity_bytes(nodes, get_rack_policy(header));
+  for (std::uint32_t node_index = 0; node_index < nodes.size(); ++node_index) {
+    const std::vector<std::uint32_t>& disk_indexes = nodes[node_index].disk_indexes;
+    for (const std::uint32_t disk_index : disk_indexes) {
+      add_required_space(space, make_replica(placement, {node_index, disk_index}),
+                         static_cast<std::uint64_t>(parity_bytes[node_index]) / disk_indexes.size());
+    }
+  }
+  return space;
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+
+#include "coordinator/core/job.h"
+#include "coordinator/tasks/placement.h"
+
+// Output that replaces a dataset which survives the loss of a rack must survive one too.
+namespace pipesort::coordinator {
+
+// Counts the usable replicas. The workers without a rack count as one rack.
+bool survives_rack_loss(const ManifestPointer& manifest, const WorkerMap& workers);
+
+// Sets keeps_rack_protection from the protection that `header` asks for, and from `replaced`, which may be null. The
+// field outlasts any state of the workers, so that repairs restore the protection as soon as that is possible again.
+void inherit_rack_protection(const ManifestPointer& replaced, const WorkerMap& workers, pb::DatasetHeader& header);
+
+// Returns why a dataset with `header` cannot survive the loss of a rack on the workers that accept data outside of
+// `full_disks`, or an empty string.
+std::string describe_rack_obstacle(const pb::DatasetHeader& header, const WorkerMap& workers,
+                                   const DiskIdSet& full_disks = {});
+
+// For the admission of a job. Throws RefusedError if `header` has keeps_rack_protection and such an obstacle, and
+// `replaced` survives the loss of a rack now. Throws InsufficientSpaceError if only `full_disks` are the obstacle.
+void check_rack_protection(const pb::DatasetHeader& header, const ManifestPointer& replaced, const WorkerMap& workers,
+                           const DiskIdSet& full_disks);
+
+// `space` holds the data files of a load on `placement`. Adds their parity if `header` has keeps_rack_protection,
+// because narrow groups can take as much space as the data.
+SpaceRequirement add_rack_parity_space(const pb::DatasetHeader& header, const ReplicaPlacement& placement,
+                                       const WorkerMap& workers, SpaceRequirement space);
+
+}  // namespace pipesort::coordinator
