@@ -26,8 +26,14 @@ A second tester then let a snapshot catch up by cancelling jobs before any worke
 
 A third tester showed that the renewal kept what the leader had done before the first registration. A revived export that
 ended then had its confirmed files deleted, and a revived token removed a dataset. The renewal now drops the cleanup of such a
-job, and until a worker has registered, named clients get 503 for every change (`test_restore_before_workers.py`). They can
-still read the catalog during that time.
+job, and until a worker has registered, named clients get 503 for every change (`test_restore_before_workers.py`).
+
+A fourth tester let a worker register first that was new, or had missed the later commits. These rules now hold until all awaited
+workers have registered or timed out, increments of the version are deferred until then, and reads get 503 too. After a failover
+with a dead worker, named clients therefore wait for `failure_timeout`, and without any worker they cannot list datasets or jobs.
+
+**Open.** If only such workers register in time, no running process knows of the later state. Waiting for every worker would let
+one dead machine block the cluster after each failover. `test_first_worker_does_not_confirm_a_snapshot` has an expected failure.
 
 **Cost.** One more key in the commit of a success, and one small synced write on each disk after it, in the background.
 The network protocol version is 5. If all workers lose power before that write, and etcd is then restored, that last

@@ -16,3 +16,8 @@ each term would restart the jobs' timeouts.
 **Cost.** None while the leader hears a worker. A leader that even one worker reaches does not step down.
 
 **Test.** `test_isolated_leader.py`.
+
+**Second fix.** An independent tester of the core, which is a model, paused the workers briefly after the cut. That extended their
+wait for the silent leader, which declared them lost and failed puts. While a leader hears no worker, it now keeps those that
+have an open connection and know a standby, for up to ten times `failure_timeout`. The cost is that a power loss of all workers
+is reported that much later. The test's case with a stall shows it.

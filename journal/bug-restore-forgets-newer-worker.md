@@ -11,10 +11,15 @@ of a restored catalog adds the unknown ones as down.
 
 A tester of this fix, which is a model, found two faults. An adopted worker has no rack, which turned the rack rules off for
 all datasets, so `has_racks` ignores it. And a leader of an empty catalog overwrote the lists before the restore, so a worker
-keeps the names that a new catalog lacks. `test_restore_before_workers.py` shows both, and has an expected failure for the cost
-below. Ending that cost needs the age of each list, relative to the backup, and was not tried.
+keeps the names that a new catalog lacks. `test_restore_before_workers.py` shows both.
 
-**Cost.** One list of names in each registration. A worker that was down while another was removed can bring that name
-back after a restore. `import` then fails until `nodes remove` is repeated.
+A worker that had missed a `nodes remove` still brought that name back, as did the names kept from a previous catalog. Each
+membership now has an ID. The catalog records the IDs that it has removed or has declined to adopt, and a restore skips them.
+A worker that joins again gets a new ID. The same test file shows both cases.
+
+**Open.** A worker whose disks were all replaced after the backup is taken for another machine. Its registration is the same as
+that of another cluster's machine at that address. No fix was tried; the same file has an expected failure.
+
+**Cost.** One list of names in each registration. One small catalog key for each removed worker, which stays.
 
 **Test.** `test_import_after_a_restore_needs_a_newer_worker_that_is_down` in `test_worker_identity.py`.

@@ -66,6 +66,7 @@ std::string ControlLink::run_connection(const std::string& address, const std::s
   pb::Registration& registration = *outgoing.mutable_registration() = handler_.create_registration();
   for (const auto& entry : leaders_.get_leaders()) *registration.add_known_leaders() = entry.second;
   *registration.mutable_worker_names() = leaders_.get_worker_names();
+  registration.set_has_standby(coordinators_.size() > 1);
   channel->send(outgoing);
   Clock::time_point last_message_time = Clock::now();
   Clock::time_point last_heartbeat_time = last_message_time;

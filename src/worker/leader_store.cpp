@@ -72,10 +72,13 @@ void LeaderStore::start_write(const fs::path& directory, std::uint64_t catalog_i
 void LeaderStore::set_worker_names(pb::WorkerNames names) {
   if (names.catalog_id() != worker_names_.catalog_id()) {
     // An empty catalog adopts no names, but a catalog that is restored after it must get them.
-    std::set<std::string> all_names(names.names().begin(), names.names().end());
-    all_names.insert(worker_names_.names().begin(), worker_names_.names().end());
-    if (std::ssize(all_names) > names.names_size()) names.set_catalog_id(worker_names_.catalog_id());
-    names.mutable_names()->Assign(all_names.begin(), all_names.end());
+    const std::set<std::string> new_names(names.names().begin(), names.names().end());
+    for (int index = 0; index < std::min(worker_names_.names_size(), worker_names_.membership_ids_size()); ++index) {
+      if (new_names.contains(worker_names_.names(index))) continue;
+      names.set_catalog_id(worker_names_.catalog_id());
+      names.add_names(worker_names_.names(index));
+      names.add_membership_ids(worker_names_.membership_ids(index));
+    }
   }
   if (std::exchange(worker_names_, names).SerializeAsString() == names.SerializeAsString()) return;
   for (fs::path& directory : list_directories_()) outdated_directories_.insert(std::move(directory));

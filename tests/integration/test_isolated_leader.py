@@ -1,8 +1,11 @@
 """A leader that reaches etcd but no worker leaves the cluster to a standby."""
 
+import time
 import tomllib
 from contextlib import closing
 from pathlib import Path
+
+import pytest
 
 from harness.api import Api, wait_for_leader
 from harness.network import COORDINATORS, Network
@@ -12,7 +15,16 @@ from harness.waiting import wait_until
 WORKER_COUNT = 2
 
 
-def test_standby_finishes_the_sort_of_a_leader_that_is_cut_off_from_all_workers(start_cluster):
+def stall_workers(cluster, seconds):
+    for index in range(WORKER_COUNT):
+        cluster.pause("worker", index)
+    time.sleep(seconds)
+    for index in range(WORKER_COUNT):
+        cluster.resume("worker", index)
+
+
+@pytest.mark.parametrize("has_stall", [False, True])
+def test_standby_finishes_the_sort_of_a_leader_that_is_cut_off_from_all_workers(start_cluster, has_stall):
     cluster = start_cluster(nodes=WORKER_COUNT, disks=1, coordinators=2, failure_timeout="4s")
     leader_index = wait_for_leader(cluster)
     addresses = tomllib.loads(Path(cluster.get_process("worker", 0)["config"]).read_text())["coordinators"]
@@ -26,8 +38,13 @@ def test_standby_finishes_the_sort_of_a_leader_that_is_cut_off_from_all_workers(
         cluster.throttle_workers("200kB/s")
         cluster.run("sort", "input", "output", "--job-id", "sort", "--detach")
         links = [link for index in range(WORKER_COUNT) for link in [(index, COORDINATORS), (COORDINATORS, index)]]
+        log_path = Path(cluster.get_process("coordinator", leader_index)["log"])
+        loss_count = log_path.read_text().count("worker_lost")
         with network.block(*links):
+            if has_stall:
+                stall_workers(cluster, seconds=6)
             wait_until(lambda: Api(cluster, 1 - leader_index).get_role() == "leader", "the standby leads")
+            assert log_path.read_text().count("worker_lost") == loss_count
             cluster.throttle_workers("1GB/s")
             cluster.run("wait", "sort")
             assert_same_records(cluster.get_bytes("output"), sort_records(records))

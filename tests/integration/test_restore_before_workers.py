@@ -1,5 +1,6 @@
 """A restored catalog does no harm before the workers have registered, and learns the newer workers from them."""
 
+import json
 import shutil
 
 import pytest
@@ -7,7 +8,7 @@ from harness.api import Api, configure_coordinator
 from harness.backups import copy_etcd_directory, run_catalog_command
 from harness.clients import NamedClient
 from harness.exports import list_export_directories, read_latest_export, submit_blocked_export
-from harness.program import EXIT_FAILED
+from harness.program import EXIT_FAILED, EXIT_REFUSED
 from harness.puts import wait_for_phase
 from harness.records import make_records
 from harness.waiting import wait_until
@@ -61,19 +62,28 @@ def test_revived_export_that_ends_before_any_registration_keeps_its_files(start_
     assert read_latest_export(list_export_directories(cluster)) == RECORDS
 
 
-def test_revived_token_removes_nothing_before_any_registration(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=2, disks=1)
+def create_revived_client(cluster, tmp_path):
     cluster.put_bytes("data", RECORDS)
     client = NamedClient(cluster, "writer", "former")
     copy_etcd_directory(cluster, tmp_path / "etcd")
     cluster.run("credentials", "token", "revoke", "--name", "former")
     cluster.run("verify", "data")
     restore_snapshot_without_workers(cluster, tmp_path / "etcd")
-    removal = client.spawn("rm", "data")
-    log_path = cluster.directory / "coordinator-0" / "coordinator.log"
-    wait_until(lambda: "remove_dataset" in log_path.read_text(), "the request has arrived")
+    return client
+
+
+def test_revived_token_lists_nothing_before_any_registration(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1)
+    client = create_revived_client(cluster, tmp_path)
+    assert Api(cluster).request("GET", "/v1/datasets", token=client.token).status == 503
+
+
+def test_revived_token_removes_nothing_before_any_registration(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1)
+    client = create_revived_client(cluster, tmp_path)
+    assert Api(cluster).request("DELETE", "/v1/datasets/data", token=client.token).status == 503
     cluster.start()
-    removal.wait(None)
+    client.run("rm", "data", expected_exit_code=EXIT_REFUSED)
     assert "data" in cluster.list_datasets()
 
 
@@ -102,7 +112,6 @@ def test_adopted_worker_blocks_imports_but_not_rack_protection(start_cluster, tm
     assert cluster.list_datasets()["data"].get("survives_rack_loss")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a list of names does not show that it is older")
 def test_worker_that_was_removed_before_the_backup_is_not_adopted(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
     cluster.put_bytes("data", RECORDS, "--replicas", 3)
@@ -114,3 +123,69 @@ def test_worker_that_was_removed_before_the_backup_is_not_adopted(start_cluster,
     cluster.start_process("worker", 1)
     wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker-1 is up")
     assert "worker-2" not in cluster.list_nodes()
+
+
+def start_worker(cluster, index):
+    cluster.start_process("worker", index)
+    wait_until(lambda: cluster.list_nodes().get(f"worker-{index}", {}).get("state") == "up", "the worker is up")
+
+
+@pytest.mark.parametrize("first_worker", [
+    "outdated", "new",
+    pytest.param("alone", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="no running process knows of the revocation"))])
+def test_first_worker_does_not_confirm_a_snapshot(start_cluster, tmp_path, first_worker):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
+    if first_worker == "new":
+        cluster.kill_workers_and_wait(1)
+        cluster.run("nodes", "remove", "worker-1")
+    cluster.put_bytes("data", RECORDS)
+    client = NamedClient(cluster, "writer", "former")
+    copy_etcd_directory(cluster, tmp_path / "etcd")
+    if first_worker != "new":
+        cluster.kill_workers_and_wait(1)
+    cluster.run("credentials", "token", "revoke", "--name", "former")
+    # The workers, the put and the revocation have each incremented it.
+    path = cluster.list_disks(0)[0] / "leader.json"
+    wait_until(lambda: int(json.loads(path.read_text())["catalog_version"]) >= 4, "the version is stored")
+    if first_worker != "alone":
+        configure_coordinator(cluster, failure_timeout="300s")
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    start_worker(cluster, 1)
+    if first_worker == "alone":
+        cluster.run("verify", "data")
+    assert Api(cluster).request("DELETE", "/v1/datasets/data", token=client.token).status == 503
+    cluster.kill("coordinator", 0)
+    start_leader(cluster, worker_count=1)
+    start_worker(cluster, 0)
+    client.run("ls", expected_exit_code=EXIT_REFUSED)
+
+
+def test_backup_of_a_new_catalog_adopts_no_worker_of_the_previous_one(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
+    wait_for_stored_name(cluster, 0, "worker-2")
+    cluster.kill_workers_and_wait(2)
+    cluster.kill("coordinator", 0)
+    configure_coordinator(cluster, catalog_prefix="/new/")
+    start_leader(cluster, worker_count=2)
+    cluster.kill_workers_and_wait(1)
+    cluster.run("nodes", "remove", "worker-1")
+    cluster.put_bytes("data", RECORDS)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup", worker_count=1)
+    assert list(cluster.list_nodes()) == ["worker-0"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup has the IDs of the previous disks")
+def test_worker_whose_disks_were_replaced_after_the_backup_is_the_same_machine(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
+    cluster.put_bytes("data", RECORDS)
+    cluster.write_import_file(0, 0, "part-0", RECORDS)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    cluster.kill_workers_and_wait(1)
+    shutil.rmtree(cluster.list_disks(1)[0])
+    (cluster.list_disks(1)[0] / "import").mkdir(parents=True)
+    cluster.start()
+    wait_until((cluster.list_disks(1)[0] / "leader.json").exists, "the leader is stored")
+    restore_backup(cluster, tmp_path / "backup", worker_count=2)
+    cluster.run("import", "raw", "--glob", "part-*")

@@ -16,7 +16,8 @@ struct ClusterState {
   // Takes the entries of these parts out of `entries`.
   ClusterState(TermState& leader_term, catalog::CatalogEntries& entries)
       : term(leader_term),
-        membership(term, take_catalog_entries<pb::WorkerRecord>(entries, kWorkerPrefix)),
+        membership(term, take_catalog_entries<pb::WorkerRecord>(entries, kWorkerPrefix),
+                   take_catalog_entries<pb::WorkerRecord>(entries, kRemovedWorkerPrefix)),
         clients(term, membership, take_catalog_entries<pb::ClientStatus>(entries, kClientPrefix)),
         tasks(membership),
         collector(term, membership, entries),

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::size_t kMaxWorkerCount = 16384;
 constexpr std::size_t kMaxSupersededIncarnationCount = 8;
+constexpr double kMinIsolationTimeoutFactor = 0.5;
 
 pb::WorkerRecord make_record(const WorkerInfo& worker, bool is_awaited) {
   pb::WorkerRecord record;
@@ -50,7 +51,11 @@ bool is_other_machine(const WorkerInfo& worker, const pb::Registration& registra
 
 }  // namespace
 
-Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& records) : term_(term) {
+Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& records,
+                       const std::vector<pb::WorkerRecord>& removed_records)
+    : term_(term) {
+  for (const pb::WorkerRecord& record : removed_records)
+    removed_workers_.emplace(record.name(), record.membership_id());
   for (const pb::WorkerRecord& record : records) {
     WorkerInfo& worker = workers_[record.name()];
     worker.name = record.name();
@@ -66,6 +71,7 @@ Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& rec
     for (int index = 0; index < std::min(record.disk_ids_size(), record.disk_directories_size()); ++index) {
       worker.disks[index].set_disk_id(record.disk_ids(index));
     }
+    sessions_[record.name()].membership_id = record.membership_id();
     sessions_[record.name()].superseded_incarnations.assign(record.superseded_incarnations().begin(),
                                                             record.superseded_incarnations().end());
     for (const pb::DamagedFile& file : record.damaged_files()) {
@@ -101,10 +107,13 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   }
   if (is_awaited(name) || (workers_.contains(name) && workers_.at(name).is_live)) check_name_conflict(registration);
   Session& session = sessions_[name];
+  // Each new worker increments the catalog's version, so no ID repeats.
+  if (!workers_.contains(name)) session.membership_id = term_.catalog_id ^ term_.catalog_version;
   close_connection(session);
   session.connection = connection;
   session.refused_incarnation = 0;
   session.has_current_names = false;
+  session.has_standby = registration.has_standby();
   session.received_seconds = term_.get_seconds();
 
   WorkerInfo& worker = workers_[name];
@@ -257,13 +266,29 @@ double Membership::get_timeout_seconds(const Session& session) const {
   return extend_timeout(term_.options.failure_timeout_seconds, std::max(session.delay_seconds, cluster_delay_seconds_));
 }
 
+// A stall extends the time for which workers stay with a silent leader, and a leader that they cannot reach does not
+// learn of it. It steps down only after one of them has tried a standby.
+bool Membership::may_be_isolated() const {
+  double received_seconds = 0;
+  for (const auto& [name, session] : sessions_) {
+    if (workers_.at(name).is_live) received_seconds = std::max(received_seconds, session.received_seconds);
+  }
+  const double timeout_count = (term_.get_seconds() - received_seconds) / term_.options.failure_timeout_seconds;
+  return timeout_count >= kMinIsolationTimeoutFactor && timeout_count < kMaxTimeoutFactor - 1;
+}
+
 std::vector<std::string> Membership::detect_failures() {
   const double now = term_.get_seconds();
   if (!has_any_registration_ && now < kMaxTimeoutFactor * term_.options.failure_timeout_seconds) return {};
+  if (may_be_isolated()) isolation_seconds_ = now;
   std::vector<std::string> lost_names;
   for (auto& [name, session] : sessions_) {
     const double timeout_seconds = get_timeout_seconds(session);
     if (now - session.received_seconds < timeout_seconds) continue;
+    if (session.has_standby && session.connection != 0 &&
+        now - isolation_seconds_ < term_.options.failure_timeout_seconds) {
+      continue;
+    }
     if (!std::exchange(workers_.at(name).is_live, false) && awaited_names_.erase(name) == 0) continue;
     workers_.at(name).lost_seconds = now;
     close_connection(session);
@@ -282,10 +307,15 @@ void Membership::mark_changed(const std::string& name) {
 }
 
 void Membership::stage_changed_records() {
+  if (has_deferred_version_ && !is_awaiting_workers()) {
+    stage_catalog_version();
+    term_.catalog.run_after_commit([this] { announce_catalog_version(); });
+  }
   for (const std::string& name : std::exchange(changed_names_, {})) {
     const std::string key = make_catalog_key(kWorkerPrefix, name);
     if (const auto entry = workers_.find(name); entry != workers_.end()) {
       pb::WorkerRecord record = make_record(entry->second, is_awaited(name));
+      record.set_membership_id(sessions_.at(name).membership_id);
       const std::deque<std::uint64_t>& superseded = sessions_.at(name).superseded_incarnations;
       record.mutable_superseded_incarnations()->Add(superseded.begin(), superseded.end());
       for (const auto& [file_id, file] : entry->second.damaged_files) {
@@ -309,17 +339,41 @@ void Membership::announce_worker_names() {
   pb::CoordinatorMessage message;
   message.mutable_worker_names()->set_catalog_id(term_.catalog_id);
   message.mutable_worker_names()->mutable_names()->Add(announced_names_.begin(), announced_names_.end());
+  for (const auto& [name, session] : sessions_)
+    message.mutable_worker_names()->add_membership_ids(session.membership_id);
   for (auto& [name, session] : sessions_) {
     if (!std::exchange(session.has_current_names, true)) send(name, message);
   }
 }
 
+std::vector<Membership::MembershipKey> Membership::list_unknown_workers(const pb::WorkerNames& names) const {
+  if (names.catalog_id() == term_.catalog_id) return {};
+  std::vector<MembershipKey> keys;
+  for (int index = 0; index < std::min(names.names_size(), names.membership_ids_size()); ++index) {
+    MembershipKey key(names.names(index), names.membership_ids(index));
+    if (!workers_.contains(key.first) && !removed_workers_.contains(key)) keys.push_back(std::move(key));
+  }
+  return keys;
+}
+
+void Membership::stage_removal(const MembershipKey& key) {
+  removed_workers_.insert(key);
+  pb::WorkerRecord record;
+  record.set_name(key.first);
+  record.set_membership_id(key.second);
+  term_.catalog.put(make_catalog_key(kRemovedWorkerPrefix, key.first + "/" + format_id(key.second)), record);
+}
+
+void Membership::stage_foreign_workers(const pb::WorkerNames& names) {
+  if (may_catalog_be_outdated()) return;
+  for (const MembershipKey& key : list_unknown_workers(names)) stage_removal(key);
+}
+
 void Membership::adopt_workers(const pb::WorkerNames& names) {
-  if (names.catalog_id() == term_.catalog_id) return;
-  for (const std::string& name : names.names()) {
-    if (workers_.contains(name) || workers_.size() >= kMaxWorkerCount) continue;
+  for (const auto& [name, membership_id] : list_unknown_workers(names)) {
+    if (workers_.size() >= kMaxWorkerCount) return;
     workers_[name].name = name;
-    sessions_[name] = {};
+    sessions_[name].membership_id = membership_id;
     mark_changed(name);
     term_.record_event("", "worker_adopted",
                        fmt::format("worker {} was a member before the catalog was restored", name));
@@ -337,6 +391,8 @@ void Membership::send(const std::string& name, pb::CoordinatorMessage& message) 
 
 void Membership::stage_catalog_version() {
   if (!has_any_registration_) return;
+  has_deferred_version_ = is_awaiting_workers();
+  if (has_deferred_version_) return;
   const std::uint64_t version = term_.catalog_version + 1;
   term_.catalog.put(kCatalogHeaderKey, make_catalog_header(term_.catalog_id, version));
   term_.catalog.run_after_commit([this, version] { term_.catalog_version = std::max(term_.catalog_version, version); });
@@ -414,6 +470,7 @@ void Membership::forget_worker(const std::string& name) {
                        term_.options.failure_timeout_seconds);
   }
   mark_changed(name);
+  stage_removal({name, sessions_.at(name).membership_id});
   sessions_.erase(name);
   workers_.erase(name);
   // Even if it registers again at once, the others must get the version of that commit.

@@ -19,14 +19,18 @@ namespace pipesort::coordinator {
 // live nor lost.
 class Membership {
  public:
-  Membership(TermState& term, const std::vector<pb::WorkerRecord>& records);
+  Membership(TermState& term, const std::vector<pb::WorkerRecord>& records,
+             const std::vector<pb::WorkerRecord>& removed_records = {});
 
   const WorkerMap& get_workers() const { return workers_; }
   // Changes whenever a worker or a replica may have become usable or unusable.
   std::uint64_t get_version() const { return version_; }
   bool is_awaiting_workers() const { return !awaited_names_.empty(); }
-  // Only a registration can reveal that etcd has been restored from a snapshot.
-  bool may_catalog_be_outdated() const { return !has_any_registration_ && !workers_.empty(); }
+  // Only a registration can reveal that etcd has been restored from a snapshot, and any one worker may have missed the
+  // later commits.
+  bool may_catalog_be_outdated() const {
+    return is_awaiting_workers() || (!has_any_registration_ && !workers_.empty());
+  }
   bool is_awaited(const std::string& name) const { return awaited_names_.contains(name); }
   bool is_connected(const std::string& name) const;
   // Returns null if no worker has registered on `connection`.
@@ -36,7 +40,10 @@ class Membership {
   // Throws InvalidInputError if it is malformed, and RefusedError if another process may be running under that name.
   const WorkerInfo& register_worker(ConnectionId connection, const pb::Registration& registration);
   // Adds the unknown workers of another catalog as down, so that no import omits their files. For a restored catalog.
+  // Skips those whose removal this catalog has recorded, unless they have joined again since.
   void adopt_workers(const pb::WorkerNames& names);
+  // For a catalog that began empty: records the unknown workers of another catalog as removed.
+  void stage_foreign_workers(const pb::WorkerNames& names);
   // `connection` must be registered.
   void apply_heartbeat(ConnectionId connection, const pb::Heartbeat& heartbeat);
   // The worker stays live until its failure timeout.
@@ -59,7 +66,7 @@ class Membership {
 
   // Increments the catalog's version with the next commit. Each later message tells it to a worker, which can then
   // reveal a copy of etcd that lacks this commit. Does nothing until a worker has registered, lest such a copy catch up
-  // first.
+  // first, and defers the increment while workers are awaited.
   void stage_catalog_version();
   // Sends an empty message to all workers, for a commit that no other message follows.
   void announce_catalog_version();
@@ -81,6 +88,9 @@ class Membership {
   void forget_worker(const std::string& name);
 
  private:
+  // Name and membership ID.
+  using MembershipKey = std::pair<std::string, std::uint64_t>;
+
   struct Session {
     ConnectionId connection = 0;
     double received_seconds = 0;
@@ -90,11 +100,17 @@ class Membership {
     // Refused since the latest heartbeat. The next one proves that this process is no restart.
     std::uint64_t refused_incarnation = 0;
     bool has_current_names = false;
+    bool has_standby = false;
+    std::uint64_t membership_id = 0;
 
     void supersede_incarnation(std::uint64_t incarnation);
   };
 
   double get_timeout_seconds(const Session& session) const;
+  bool may_be_isolated() const;
+  // Returns the workers of another catalog that this one neither lists nor has removed.
+  std::vector<MembershipKey> list_unknown_workers(const pb::WorkerNames& names) const;
+  void stage_removal(const MembershipKey& key);
   void check_name_conflict(const pb::Registration& registration);
   WorkerInfo& get_worker(const std::string& name);
   void replace_incarnation(WorkerInfo& worker, std::uint64_t incarnation);
@@ -111,6 +127,10 @@ class Membership {
   // A leader that stalled before it was deposed has extended the time for which all workers stay with it. So the
   // timeouts of the awaited workers start when the first worker has found this leader.
   bool has_any_registration_ = false;
+  // When may_be_isolated() was last true.
+  double isolation_seconds_ = 0;
+  bool has_deferred_version_ = false;
+  std::set<MembershipKey> removed_workers_;
   std::set<std::string> changed_names_;
   std::vector<std::string> announced_names_;
   // It has the revocations and the active leases.

@@ -94,7 +94,11 @@ struct Coordinator::State {
 
   // A new leader must await every worker that a client can have seen, and must recognize a snapshot that lacks one.
   void commit_new_workers(const pb::Registration& registration, std::size_t previous_worker_count) {
-    if (cluster.clients.is_catalog_restored()) cluster.membership.adopt_workers(registration.worker_names());
+    if (cluster.clients.is_catalog_restored()) {
+      cluster.membership.adopt_workers(registration.worker_names());
+    } else {
+      cluster.membership.stage_foreign_workers(registration.worker_names());
+    }
     if (cluster.membership.get_workers().size() == previous_worker_count) return;
     cluster.membership.stage_catalog_version();
     cluster.membership.stage_changed_records();
@@ -396,7 +400,7 @@ void Coordinator::admit_client(const net::ClientIdentity& client) {
 
 void Coordinator::require_current_revocations() const {
   if (!state_->cluster.membership.may_catalog_be_outdated()) return;
-  throw UnavailableError("the new leader accepts changes from named clients only after a worker has registered");
+  throw UnavailableError("the new leader serves this request of a named client only after the workers have registered");
 }
 
 pb::ClientStatus Coordinator::revoke_client(const std::string& name, std::int64_t caller_unix_ms) {

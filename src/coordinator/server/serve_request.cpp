@@ -36,6 +36,13 @@ void check_stored_revocation(const net::ClientIdentity& client, const catalog::C
   client.check_not_revoked(revocations);
 }
 
+// The state of the nodes and the metrics must show why no worker registers, and a lease must not expire meanwhile.
+bool needs_current_revocations(const Route& route, const RoutePolicy& policy) {
+  if (route.method != "GET" && policy.role >= net::ClientRole::kWriter) return true;
+  return route.path.starts_with("/v1/") && route.path != "/v1/nodes" && route.path != "/v1/coordinators" &&
+         !route.path.starts_with("/v1/leases/");
+}
+
 void authorize_request(const Route& route, const RoutePolicy& policy, const HttpRequest& request,
                        const ApiContext& context) {
   if (request.client.is_administrator()) return;
@@ -47,8 +54,7 @@ void authorize_request(const Route& route, const RoutePolicy& policy, const Http
     check_stored_revocation(request.client, context.catalog);
   }
   request.client.require_role(policy.role, policy.action);
-  if (route.method != "GET" && policy.role >= net::ClientRole::kWriter)
-    context.state.call(&Coordinator::require_current_revocations);
+  if (needs_current_revocations(route, policy)) context.state.call(&Coordinator::require_current_revocations);
   if (!is_dataset_route(route)) return;
   const net::Access access = policy.role >= net::ClientRole::kWriter ? net::Access::kWrite : net::Access::kRead;
   request.client.require_access(access, "dataset", request.path_parameter);
