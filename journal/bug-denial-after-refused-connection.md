@@ -4,8 +4,11 @@
 
 **Symptom.** A reader's `sort` during a restart of the coordinator exits with 5 instead of 3, although no job can be running.
 
-**Cause.** `LeaderConnection::send` sets `may_have_been_applied` for every failure, also that of `connect`.
+**Cause.** `LeaderConnection::send` set `may_have_been_applied` for every failure, also that of `connect`.
 
-**Fix.** Open; none was tried.
+**Fix.** A failure to resolve, connect or complete the TLS handshake does not count. Status 403 always gives exit code 3, because
+the permissions of a token never change, so the earlier attempt was denied too.
 
-**Test.** An expected failure in `test_submission_errors.py`.
+**Cost.** None. A revoked token still gets 5 after a 503, which does not tell whether the request was applied.
+
+**Tests.** The two `test_*_exits_with_3` in `test_submission_errors.py`.

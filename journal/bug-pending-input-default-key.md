@@ -4,8 +4,11 @@
 
 **Symptom.** Behind a queued `sort day day --replace --key 20:8`, a valid `sort day aligned --partition-like accounts` exits with 2.
 
-**Cause.** `validate_pending_request` uses an unsorted dataset for the pending input, and compares the default key.
+**Cause.** `validate_pending_request` used an unsorted dataset for the pending input, and compared the default key. A pending
+`group_prefix`, and records shorter than the default key, were refused in the same way.
 
-**Fix.** Open; none was tried.
+**Fix.** Whatever the sort may inherit from a pending input gets the least restrictive value.
 
-**Test.** An expected failure in `test_submission_errors.py`.
+**Cost.** A real mismatch with `--partition-like` is then reported only once the input exists.
+
+**Test.** `test_sort_that_inherits_the_order_of_a_pending_input_is_queued`.

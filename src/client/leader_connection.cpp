@@ -15,7 +15,6 @@ namespace {
 
 constexpr int kHttpOk = 200;
 constexpr int kHttpUnauthorized = 401;
-constexpr int kHttpForbidden = 403;
 constexpr int kHttpNotFound = 404;
 constexpr int kHttpUnavailable = 503;
 constexpr Seconds kProbeTimeout{1};
@@ -48,6 +47,11 @@ std::string describe_transport_error(httplib::Error error) {
   }
 }
 
+bool is_connection_error(httplib::Error error) {
+  using enum httplib::Error;
+  return error == Connection || error == ConnectionTimeout || error == SSLConnection || error == SSLServerVerification;
+}
+
 [[noreturn]] void throw_api_error(const pb::Error& error) {
   switch (static_cast<ErrorCode>(error.code())) {
     case ErrorCode::kInvalidInput:
@@ -71,6 +75,8 @@ struct LeaderConnection::Response {
   std::string body;
   // Empty if the leader answered.
   std::string failure;
+  // The request may have reached a leader that has not answered.
+  bool has_unknown_outcome = false;
 };
 
 LeaderConnection::LeaderConnection(ClientConfig config)
@@ -132,7 +138,10 @@ LeaderConnection::Response LeaderConnection::send_once(const net::Address& addre
   } catch (const UnavailableError& error) {
     return {.failure = error.what()};
   }
-  if (!result) return {.failure = describe_transport_error(result.error())};
+  if (!result) {
+    return {.failure = describe_transport_error(result.error()),
+            .has_unknown_outcome = !is_connection_error(result.error())};
+  }
   has_reached_coordinator_ = true;
   if (reuses_connections_) {
     const MutexLock lock(mutex_);
@@ -141,7 +150,8 @@ LeaderConnection::Response LeaderConnection::send_once(const net::Address& addre
   }
   if (result->status == kHttpUnavailable) {
     const std::string message = parse_error_body(result->status, result->body).message();
-    return {.status = result->status, .failure = message.empty() ? "not the leader" : message};
+    return {
+        .status = result->status, .failure = message.empty() ? "not the leader" : message, .has_unknown_outcome = true};
   }
   return {.status = result->status, .body = std::move(result->body)};
 }
@@ -163,13 +173,14 @@ std::string LeaderConnection::send(const ApiRequest& request, const std::stop_to
       }
       if (response.failure.empty()) {
         response = send_once(address, request, kRequestTimeout);
-        may_have_been_applied |= !response.failure.empty();
+        may_have_been_applied |= response.has_unknown_outcome;
       }
       leader_index_ = response.failure.empty() ? index : -1;
       if (response.status == kHttpOk) return std::move(response.body);
       if (response.status == kHttpNotFound && request.method == "DELETE" && may_have_been_applied) return "{}";
-      if ((response.status == kHttpUnauthorized || response.status == kHttpForbidden) && may_have_been_applied &&
-          request.method != "GET" && !request.is_read_only) {
+      // A token can be revoked between two attempts, but its permissions do not change.
+      if (response.status == kHttpUnauthorized && may_have_been_applied && request.method != "GET" &&
+          !request.is_read_only) {
         throw UnavailableError("an earlier attempt of {} {} may have taken effect, and its retry was denied: {}",
                                request.method, request.path,
                                parse_error_body(response.status, response.body).message());

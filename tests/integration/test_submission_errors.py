@@ -1,30 +1,69 @@
 """A submission fails only if it is invalid, and its exit code tells whether the job may be running."""
 
 import time
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
-from harness.busy_queue import start_blocking_job, start_idle_cluster
+from harness.api_proxy import run_api_proxy
+from harness.busy_queue import end_blocking_job, start_blocking_job, start_idle_cluster
 from harness.clients import NamedClient
-from harness.program import EXIT_REFUSED
+from harness.program import COMMAND_TIMEOUT_SECONDS, EXIT_REFUSED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pending input is validated with the default key")
-def test_sort_that_inherits_the_key_of_a_pending_input_is_queued(start_cluster):
+@pytest.mark.parametrize("record_size, input_options, options", [
+    (100, ["--key", "20:8"], ["--partition-like", "accounts"]),
+    (100, ["--key", "20:8", "--key", "40:2", "--group-prefix", 1],
+     ["--key", "20:8", "--key", "40:2", "--partition-like", "accounts"]),
+    (8, ["--key", "0:4"], []),
+], ids=["key", "group_prefix", "short_records"])
+def test_sort_that_inherits_the_order_of_a_pending_input_is_queued(start_cluster, record_size, input_options, options):
     cluster = start_idle_cluster(start_cluster)
-    cluster.run("generate", "day", "--records", 1000)
-    cluster.run("sort", "day", "accounts", "--key", "20:8")
+    cluster.run("generate", "feed", "--records", 1000)
+    cluster.run("sort", "feed", "accounts", "--key", "20:8", "--key", "30:4")
+    cluster.put_bytes("day", bytes(range(200)) * 100, "--record-size", record_size, "--record-format", "binary")
     start_blocking_job(cluster)
-    cluster.run("sort", "day", "day", "--replace", "--key", "20:8", "--detach")
-    cluster.run("sort", "day", "aligned", "--partition-like", "accounts", "--detach")
+    cluster.run("sort", "day", "day", "--replace", *input_options, "--detach")
+    cluster.run("sort", "day", "aligned", *options, "--job-id", "align", "--detach")
+    end_blocking_job(cluster)
+    cluster.run("wait", "align")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a refused connection counts as a sent request")
-def test_denial_after_a_refused_connection_exits_with_3(start_cluster):
+def test_missing_permission_after_a_lost_response_exits_with_3(start_cluster):
     cluster = start_cluster(nodes=1, disks=1)
     client = NamedClient(cluster, "reader", "analyst")
-    cluster.kill("coordinator", 0)
-    submission = client.spawn("sort", "data", "sorted")
-    # A refused connection cannot be observed, so a slow client may miss the outage.
-    time.sleep(0.5)
-    cluster.start()
-    submission.wait(EXIT_REFUSED)
+    responses = []
+
+    def handle_request(method, path, forward_request):
+        responses.append(forward_request())
+        return responses[-1] if len(responses) > 1 else None
+
+    with run_api_proxy(cluster, handle_request) as config_path, open(config_path) as config:
+        client.client_config.write_text(config.read())
+        client.run("sort", "data", "sorted", expected_exit_code=EXIT_REFUSED)
+    assert [status for status, _ in responses] == [403, 403]
+
+
+class RevokedTokenHandler(BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        body = b'{"code": 3, "message": "revoked"}'
+        self.send_response_only(401)
+        self.send_header("Content-Length", len(body))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+def test_revoked_token_after_a_refused_connection_exits_with_3(start_cluster):
+    client = NamedClient(start_cluster(nodes=1, disks=1), "writer", "former")
+    with HTTPServer(("127.0.0.1", 0), RevokedTokenHandler, bind_and_activate=False) as server:
+        server.server_bind()
+        client.client_config.write_text(
+            f'coordinators = ["127.0.0.1:{server.server_port}"]\n'
+            'credentials_directory = "credentials"\nconnect_timeout = "1h"\n')
+        submission = client.spawn("sort", "data", "sorted")
+        # A refused connection cannot be observed. The test also passes if a slow client misses the outage.
+        time.sleep(0.5)
+        server.server_activate()
+        server.timeout = COMMAND_TIMEOUT_SECONDS
+        server.handle_request()
+        submission.wait(EXIT_REFUSED)

@@ -24,10 +24,20 @@ void validate_pending_request(const DatasetRegistry& datasets, const WorkerMap& 
   }
   pb::SortRequest sort = request.sort();
   std::uint32_t record_size = record::kMaxRecordSize;
+  bool has_pending_input = false;
+  bool has_known_key = !sort.key().empty();
   for (const std::string& name : list_inputs(sort)) {
     record_size = find_record_size(name).value_or(record_size);
-    // The inherited key may have any number of fields.
-    if (sort.key().empty() && is_pending_name(record, name)) sort.set_group_prefix(0);
+    has_pending_input |= is_pending_name(record, name);
+    has_known_key |= !is_pending_name(record, name) && !get_bound_manifest(name)->header().key().empty();
+  }
+  // The order of a pending input is unknown, so whatever the sort may inherit from it gets the least restrictive value.
+  if (has_pending_input && !has_known_key) {
+    sort.add_key()->set_length(1);
+    sort.set_group_prefix(0);
+    sort.clear_partition_like();
+  } else if (has_pending_input && !sort.has_group_prefix() && !sort.partition_like().empty()) {
+    sort.set_group_prefix(1);
   }
   if (is_pending_name(record, sort.partition_like())) sort.clear_partition_like();
   // An empty, unsorted dataset stands for each pending input.
