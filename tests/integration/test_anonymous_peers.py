@@ -5,6 +5,7 @@ import resource
 import shutil
 import socket
 import subprocess
+import time
 from contextlib import ExitStack, closing
 
 import pytest
@@ -58,12 +59,15 @@ def test_idle_connections_to_a_worker_do_not_delay_a_download(start_cluster, sen
     cluster = start_cluster(nodes=1, disks=1)
     cluster.run("generate", "input", "--records", 10)
     address = cluster.get_process("worker", 0)["address"].rsplit(":", 1)
+    start_time = time.monotonic()
+    cluster.run("get", "input", "-")
+    baseline_seconds = time.monotonic() - start_time
     with ExitStack() as teardown:
         for _ in range(8 * MAX_HANDSHAKE_COUNT):
             connection = teardown.enter_context(socket.create_connection(address))
             connection.sendall(GREETING[:sent_size])
-        # Each of the eight groups of connections could stay until the handshake_timeout of 10 s.
-        cluster.run("get", "input", "-", timeout_seconds=20)
+        # One wait for a slot would last until the handshake_timeout of 10 s. The baseline covers the machine's load.
+        cluster.run("get", "input", "-", timeout_seconds=5 + min(10 * baseline_seconds, 30))
 
 
 def test_connection_with_a_wrong_token_is_audited(start_cluster):

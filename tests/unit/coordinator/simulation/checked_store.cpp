@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/core/names.h"
 #include "coordinator/simulation/model_worker.h"
 #include "coordinator/store/job_history.h"
 #include "coordinator/store/stored_manifest.h"
@@ -12,6 +13,19 @@ namespace {
 
 void require(bool condition, const char* description) {
   if (!condition) throw InvariantViolation(description);
+}
+
+std::string get_output_name(const pb::JobRecord& job) { return get_request_names(job.status().request()).output; }
+
+// Returns the last unfinished job before `job` that has the same output, or null.
+const pb::JobRecord* find_previous_writer(const std::map<std::string, pb::JobRecord>& jobs, const pb::JobRecord& job) {
+  const pb::JobRecord* previous = nullptr;
+  for (const auto& [job_id, other] : jobs) {
+    if (is_terminal_state(other.status().state()) || other.sequence() >= job.sequence()) continue;
+    if (get_output_name(other) != get_output_name(job)) continue;
+    if (previous == nullptr || other.sequence() > previous->sequence()) previous = &other;
+  }
+  return previous;
 }
 
 }  // namespace
@@ -129,18 +143,16 @@ void CheckedStore::apply_deletion(std::uint64_t dataset_id) {
   require(!leased_dataset_ids.contains(dataset_id), "a dataset was deleted under a reader");
   for (const auto& [job_id, job] : jobs_) {
     if (is_terminal_state(job.status().state())) continue;
-    for (const auto& [name, input_id] : job.input_dataset_ids()) {
-      if (job.inherits_output_binding() && name == job.status().request().sort().output()) {
-        // The input is that of the previous merge, which is checked in its turn.
-        const auto is_earlier_merge = [&, &job = job, &name = name](const auto& entry) {
-          const pb::JobRecord& other = entry.second;
-          return !is_terminal_state(other.status().state()) && other.sequence() < job.sequence() &&
-                 other.status().request().sort().output() == name && other.input_dataset_ids().contains(name);
-        };
-        require(std::ranges::any_of(jobs_, is_earlier_merge), "a job inherits its input from no unfinished job");
-        continue;
+    for (const auto& input : job.input_dataset_ids()) {
+      const std::string& name = input.first;
+      // A new leader ignores the stored ID of an inherited binding.
+      const pb::JobRecord* source = &job;
+      while (source->inherits_output_binding() && name == get_output_name(*source)) {
+        source = find_previous_writer(jobs_, *source);
+        require(source != nullptr && source->input_dataset_ids().contains(name),
+                "P4: a job inherits its input from a previous writer that has none");
       }
-      require(input_id != dataset_id, "P4: the input of an unfinished job was deleted");
+      require(source->input_dataset_ids().at(name) != dataset_id, "P4: the input of an unfinished job was deleted");
     }
   }
   world_.manifests.erase(dataset_id);
