@@ -21,10 +21,24 @@ fails on a refusal.
 Once a name has been revoked or the catalog restored, a token that is presented more than 2 s before its date is revoked
 for good. A restore revokes every token that the backup lists, whatever its date.
 
-**Still open.** A token that is dated after the revocation, and is first used after its date, stays valid. Tokens are
-created without the leader, and a revoked name may be used again. Such a token is therefore byte for byte the one that a
-correct clock would create later, which must be valid. A fix needs `token create` to contact the leader, which would
-break its documented use without a cluster.
+**Still open: no fix is possible.** A token that is dated after the revocation, and is first used after its date, stays
+valid. Take two histories with a revocation at time R and a first use after time D > R:
+
+1. Before R, a host with a fast clock creates a token with the date D. It must be refused.
+2. At D, a host with a correct clock creates a token with the same name. It must be accepted, because a revocation frees the name.
+
+`token create` reads only the cluster's token, its arguments and the host's clock. These are equal in both histories, and so is
+every message that the cluster receives. No rule of the leader tells them apart, whatever the token contains. A fix must therefore
+pass something from the revocation to `token create`, and each way to do that refuses valid tokens:
+
+| Design | What stops working |
+| --- | --- |
+| `token create` registers the token with the leader, or asks it for the name's generation | Creating tokens without a running cluster or a `client.toml`. After a restore that affects every name |
+| `token revoke` writes a generation into the credentials directory | Tokens from any other copy of that directory, and all after a revocation through the API. One host needs no fix: the revocation covers the caller's clock |
+| A revoked name stays revoked | Replacing a leaked token under its name |
+
+Each breaks the documented sequence `revoke`, `create` for all users, to cover a token that was never used before its
+revocation, and was created less than its clock's error before it.
 
 **Cost.** One more HMAC for each read of a named client. After a revocation, a host whose clock is over 2 s fast creates
 tokens that are refused if they are used at once. The error names the clock.
