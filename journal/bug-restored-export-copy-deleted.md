@@ -31,6 +31,9 @@ independent tester of the connectors, which is a model, showed what that missed:
 | That record outlived an export that a user had deleted | If `unexport` has not located a recorded export, it searches all roots, and drops the record if no worker has it |
 | A repeated `export` refused files that tar had restored with whole seconds | `_SUCCESS` also stores the fingerprint of the truncated mtimes |
 
+A restore that skips equal files, as rsync does, changes nothing on the down worker. So before a deferred removal, the
+ledger inspects one worker that has removed its part, and leaves out each export that is back there.
+
 A stored ctime was rejected, because any earlier `chown` or backup of hard links would keep the export. For an export of
 0.4.1, the ctime alone was rejected, because the rename of a parent directory changes none.
 
@@ -39,7 +42,8 @@ A stored ctime was rejected, because any earlier `chown` or backup of hard links
 One `statx` and about 22 bytes of the marker for each file. `unexport` of a copy, or of an export of 0.4.1, needs all
 workers. An original whose `_SUCCESS` had a `chmod` after the job stays until the next `unexport`. The ctime is compared
 with the leader's clock. It is not used while a revocation is pending or `_SUCCESS` has a second link, because a
-replacement's backup changes it too.
+replacement's backup changes it too. A deferred removal takes one more task, and waits while the three workers that it
+may inspect are down.
 
 The catalog has no record of an export of 0.4.1, and a dead worker cannot be asked, so `nodes remove` does not guard it.
 That has an expected failure.

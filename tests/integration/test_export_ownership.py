@@ -131,7 +131,13 @@ def overwrite_files(backup, directory):
     shutil.copytree(backup, directory, copy_function=shutil.copyfile, dirs_exist_ok=True)
 
 
-@pytest.mark.parametrize("restore_export", [rename_directory, copy_directory, overwrite_files])
+def copy_missing_files(backup, directory):
+    """Like rsync, it leaves the directory of the down worker untouched."""
+    if not directory.exists():
+        shutil.copytree(backup, directory)
+
+
+@pytest.mark.parametrize("restore_export", [rename_directory, copy_directory, overwrite_files, copy_missing_files])
 def test_returning_worker_keeps_a_restored_copy_in_its_own_root(cluster, restore_export):
     cluster.run("export", "data", "night")
     directories = list_export_directories(cluster)

@@ -4,10 +4,13 @@
 
 #include <algorithm>
 
+#include "util/logging.h"
+
 namespace pipesort::coordinator {
 namespace {
 
 constexpr std::size_t kMaxCleanupCount = 10'000;
+constexpr std::size_t kMaxReferenceWorkerCount = 3;
 constexpr double kMinRetrySeconds = 1;
 constexpr double kMaxRetrySeconds = 600;
 
@@ -25,6 +28,18 @@ void migrate_cleanup_task(pb::ExportTask& task) {
     task.add_unsuccessful_attempts(task.marker().attempt() - 1);
   }
   task.clear_unsuccessful_job_ids();
+}
+
+pb::TaskSpec make_task_spec(pb::ExportTask task) {
+  pb::TaskSpec spec;
+  spec.set_job_id(task.marker().job_id());
+  *spec.mutable_dataset()->mutable_export_() = std::move(task);
+  return spec;
+}
+
+bool may_retry_help(const pb::TaskReport& report) {
+  return report.state() == pb::TaskReport::succeeded ? !report.dataset_result().export_skip_reasons().empty()
+                                                     : report.failure().cause() != pb::TaskFailure::permanent;
 }
 
 }  // namespace
@@ -168,9 +183,13 @@ void ExportLedger::stage_success(const std::string& job_id, const std::set<std::
   task.mutable_marker()->set_attempt(task.marker().attempt() - 1);
   for (const std::string& worker : completed_workers) cleanup.workers.erase(worker);
   std::set<std::uint64_t> part_ids;
+  std::set<std::string> reference_workers;
   for (const auto& [worker, part_id] : inspected_parts) {
-    if (part_id != 0 && completed_workers.contains(worker)) part_ids.insert(part_id);
+    if (part_id == 0 || !completed_workers.contains(worker)) continue;
+    part_ids.insert(part_id);
+    if (reference_workers.size() < kMaxReferenceWorkerCount) reference_workers.insert(worker);
   }
+  cleanup.record.mutable_reference_workers()->Assign(reference_workers.begin(), reference_workers.end());
   task.mutable_removed_part_ids()->Assign(part_ids.begin(), part_ids.end());
 }
 
@@ -219,27 +238,64 @@ void ExportLedger::start_task(std::uint64_t attempt, const std::string& worker) 
   Progress& progress = cleanup.workers.at(worker);
   if (!cleanup.record.has_job_ended() || progress.task_id || term_.get_seconds() < progress.start_seconds) return;
   if (!membership_.get_workers().at(worker).is_live) return;
-  pb::TaskSpec spec;
-  spec.set_job_id(cleanup.record.task().marker().job_id());
-  *spec.mutable_dataset()->mutable_export_() = cleanup.record.task();
-  progress.task_id = tasks_.start_task(term_.environment.generate_id(), worker, std::move(spec),
-                                       std::bind_front(&ExportLedger::handle_report, this, attempt, worker));
+  // A restore that skips equal files, as rsync does, leaves no trace on `worker`, so a reference worker is asked first.
+  const WorkerMap& workers = membership_.get_workers();
+  std::vector<std::string> reference_workers(cleanup.record.reference_workers().begin(),
+                                             cleanup.record.reference_workers().end());
+  std::erase_if(reference_workers, [&](const std::string& name) { return !workers.contains(name); });
+  if (reference_workers.empty()) return start_cleanup(attempt, worker, cleanup.record.task());
+  std::erase_if(reference_workers, [&](const std::string& name) { return !workers.at(name).is_live; });
+  if (reference_workers.empty()) return;
+  pb::ExportTask inspection = cleanup.record.task();
+  inspection.set_mode(pb::ExportTask::unexport);
+  inspection.set_step(pb::ExportTask::inspect);
+  progress.task_id = tasks_.start_task(term_.environment.generate_id(),
+                                       reference_workers[progress.retry_count % reference_workers.size()],
+                                       make_task_spec(std::move(inspection)),
+                                       std::bind_front(&ExportLedger::handle_reference_report, this, attempt, worker));
+}
+
+void ExportLedger::handle_reference_report(std::uint64_t attempt, const std::string& worker,
+                                           const pb::TaskReport& report) {
+  if (report.state() == pb::TaskReport::running) return;
+  tasks_.release_task(report.task_id());
+  Progress& progress = cleanups_.at(attempt).workers.at(worker);
+  const bool is_live = membership_.get_workers().contains(worker) && membership_.get_workers().at(worker).is_live;
+  // An unusable root on each reference worker must not delay the cleanup for good.
+  if (!is_live || (may_retry_help(report) && progress.retry_count < kMaxReferenceWorkerCount)) {
+    return schedule_retry(progress);
+  }
+  pb::ExportTask task = cleanups_.at(attempt).record.task();
+  std::set<std::uint64_t> export_ids(task.inspected_export_ids().begin(), task.inspected_export_ids().end());
+  for (const std::uint64_t export_id : report.dataset_result().export_ids()) {
+    if (export_ids.erase(export_id) == 0) continue;
+    spdlog::warn("export_kept worker={} directory={} job_id={} reason={}", worker, quote_log_value(task.directory()),
+                 task.marker().job_id(), quote_log_value("it has been restored on another worker"));
+  }
+  task.mutable_inspected_export_ids()->Assign(export_ids.begin(), export_ids.end());
+  start_cleanup(attempt, worker, std::move(task));
+}
+
+void ExportLedger::schedule_retry(Progress& progress) const {
+  const double delay_seconds = std::clamp(2 * progress.delay_seconds, kMinRetrySeconds, kMaxRetrySeconds);
+  progress = {.start_seconds = term_.get_seconds() + delay_seconds,
+              .delay_seconds = delay_seconds,
+              .retry_count = progress.retry_count + 1};
+}
+
+void ExportLedger::start_cleanup(std::uint64_t attempt, const std::string& worker, pb::ExportTask task) {
+  cleanups_.at(attempt).workers.at(worker).task_id =
+      tasks_.start_task(term_.environment.generate_id(), worker, make_task_spec(std::move(task)),
+                        std::bind_front(&ExportLedger::handle_report, this, attempt, worker));
 }
 
 void ExportLedger::handle_report(std::uint64_t attempt, const std::string& worker, const pb::TaskReport& report) {
   if (report.state() == pb::TaskReport::running) return;
   tasks_.release_task(report.task_id());
   std::map<std::string, Progress>& workers = cleanups_.at(attempt).workers;
-  const bool may_retry_help = report.state() == pb::TaskReport::succeeded
-                                  ? !report.dataset_result().export_skip_reasons().empty()
-                                  : report.failure().cause() != pb::TaskFailure::permanent;
-  if (may_retry_help) {
-    const double delay_seconds = std::clamp(2 * workers.at(worker).delay_seconds, kMinRetrySeconds, kMaxRetrySeconds);
-    workers.at(worker) = {.start_seconds = term_.get_seconds() + delay_seconds, .delay_seconds = delay_seconds};
-  } else {
-    workers.erase(worker);
-    has_changed_ = true;
-  }
+  if (may_retry_help(report)) return schedule_retry(workers.at(worker));
+  workers.erase(worker);
+  has_changed_ = true;
 }
 
 void ExportLedger::stage_record() {

@@ -67,6 +67,7 @@ class ExportLedger {
     std::optional<TaskId> task_id;
     double start_seconds = 0;
     double delay_seconds = 0;
+    std::size_t retry_count = 0;
   };
 
   struct Cleanup {
@@ -77,6 +78,9 @@ class ExportLedger {
 
   std::map<std::uint64_t, Cleanup>::iterator find_running_job(const std::string& job_id);
   void start_task(std::uint64_t attempt, const std::string& worker);
+  void handle_reference_report(std::uint64_t attempt, const std::string& worker, const pb::TaskReport& report);
+  void schedule_retry(Progress& progress) const;
+  void start_cleanup(std::uint64_t attempt, const std::string& worker, pb::ExportTask task);
   void handle_report(std::uint64_t attempt, const std::string& worker, const pb::TaskReport& report);
   void stage_record();
 
