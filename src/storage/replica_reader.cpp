@@ -167,7 +167,13 @@ struct PendingRead::State {
   void check_transfer(std::size_t transferred_size, const std::stop_token& stop) {
     if (is_on_tmpfs) {
       const std::size_t size = std::min(read_size, subtract_saturating(source->replica.imported().size(), read_offset));
-      source->verify_imported_blocks(read_offset, {buffer->data(), std::min(size, transferred_size)}, stop);
+      try {
+        source->verify_imported_blocks(read_offset, {buffer->data(), std::min(size, transferred_size)}, stop);
+      } catch (const ChangedFileError&) {
+        // A write through a mapping leaves the file's identity unchanged, so a confirmation has to read these blocks.
+        source->store.get_tmpfs_checksums().record_change(source->replica.imported(), read_offset, read_offset + size);
+        throw;
+      }
     }
     if (lines && read_offset + transferred_size >= lines->get_trailer_offset()) {
       lines->add_missing_terminator({buffer->data(), read_size}, read_offset);

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from harness.backups import restore_under_new_prefix, run_catalog_command
-from harness.corruption import flip_byte
+from harness.corruption import create_mapped_file, flip_byte
 from harness.disk_images import use_disk_images
 from harness.program import EXIT_FAILED
 from harness.records import assert_same_records, make_records, sort_records
@@ -164,6 +164,35 @@ def test_restore_does_not_mark_a_replica_that_was_repaired_after_the_backup(star
     cluster.kill_workers_and_wait(get_node_index(second_location))
     assert get_condition(cluster) == ("degraded", 0)
     cluster.run("verify", "data")
+
+
+def read_file_changed_through_a_mapping(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    set_repair_delay(cluster, "1h")
+    path = cluster.list_disks(0)[0] / "import" / "part"
+    records = make_records(2000)
+    with create_mapped_file(path, records) as mapping:
+        cluster.run("import", "data", "--glob", "part", "--replicas", 2)
+        mapping[5000] ^= 1
+    assert "has changed" in cluster.run("get", "data", "-").stderr
+    assert get_condition(cluster) == ("degraded", 0)
+    return cluster, records
+
+
+def test_repair_replaces_a_file_that_was_changed_through_a_mapping(start_cluster):
+    cluster, records = read_file_changed_through_a_mapping(start_cluster)
+    cluster.run("repair")
+    assert get_condition(cluster) == ("healthy", 1)
+    cluster.kill_workers_and_wait(max(get_node_index(location) for location in list_locations(cluster)[0]))
+    assert_same_records(cluster.get_bytes("data"), records)
+
+
+@pytest.mark.xfail(strict=True, reason="a worker remembers a change only in memory")
+def test_change_through_a_mapping_stays_known_after_a_restart(start_cluster):
+    cluster, _ = read_file_changed_through_a_mapping(start_cluster)
+    cluster.stop()
+    cluster.start()
+    assert get_condition(cluster) == ("degraded", 0)
 
 
 def test_second_bad_block_on_a_read_only_disk_keeps_the_first_known(start_cluster):

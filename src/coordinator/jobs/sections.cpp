@@ -32,10 +32,10 @@ std::set<std::uint64_t> list_files_to_rebuild(const storage::ParityIndex& index,
   throw Error(ErrorCode::kFailed,
               "dataset {} has file_count={} files whose replicas are all corrupt, missing, changed or on workers that "
               "are down{}, "
-              "among them {}",
+              "among them {}{}",
               header.name(), unavailable_files.size(),
               header.parity_count() > 0 ? ", and that parity cannot rebuild" : "",
-              describe_file(*unavailable_files.front()));
+              describe_file(*unavailable_files.front()), describe_import_failure(workers, *unavailable_files.front()));
 }
 
 // Returns the reader that holds most of the records of `section`. Ties go to the first replica. If none holds any, it

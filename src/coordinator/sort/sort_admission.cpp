@@ -10,6 +10,7 @@
 #include "coordinator/protection/rack_protection.h"
 #include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/inherited_order.h"
+#include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "plan/cost_model.h"
 #include "plan/node_model.h"
@@ -193,16 +194,6 @@ bool may_replica_return(const WorkerMap& workers, std::uint64_t file_id, const p
     return true;
   const ImportFailure* failure = entry->second.find_import_failure(file_id);
   return replica.has_imported() && (failure == nullptr || !failure->is_damaged);
-}
-
-// Returns the reason for which a holder could not read the imported `file`, with a separator, or else nothing.
-std::string describe_import_failure(const WorkerMap& workers, const pb::DataFile& file) {
-  for (const pb::Replica& replica : file.replicas()) {
-    const auto entry = workers.find(replica.worker());
-    const ImportFailure* failure = entry == workers.end() ? nullptr : entry->second.find_import_failure(file.id());
-    if (failure != nullptr) return "; " + failure->message;
-  }
-  return "";
 }
 
 // Returns, for each of `receivers`, the bytes of unreplicated input on each of its usable disks.

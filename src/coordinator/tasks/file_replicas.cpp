@@ -52,6 +52,15 @@ std::string describe_file(const pb::DataFile& file) {
   return fmt::format("file {} on {}", format_id(file.id()), fmt::join(holders, ", "));
 }
 
+std::string describe_import_failure(const WorkerMap& workers, const pb::DataFile& file) {
+  for (const pb::Replica& replica : file.replicas()) {
+    const auto entry = workers.find(replica.worker());
+    const ImportFailure* failure = entry == workers.end() ? nullptr : entry->second.find_import_failure(file.id());
+    if (failure != nullptr) return "; " + failure->message;
+  }
+  return "";
+}
+
 void add_holder_addresses(pb::DatasetTaskSpec& spec, const WorkerMap& workers, const pb::DataFile& file) {
   for (const pb::Replica& replica : file.replicas()) {
     (*spec.mutable_worker_addresses())[replica.worker()] = workers.at(replica.worker()).address;

@@ -24,6 +24,8 @@ std::vector<std::vector<pb::Replica>> order_read_replicas(const WorkerMap& worke
 
 // Returns "file ID on WORKER, WORKER", with the path of an imported file.
 std::string describe_file(const pb::DataFile& file);
+// Returns the reason for which a holder could not read the imported `file`, with a separator, or else nothing.
+std::string describe_import_failure(const WorkerMap& workers, const pb::DataFile& file);
 
 // Adds the addresses of the holders of `file` to `spec`.
 void add_holder_addresses(pb::DatasetTaskSpec& spec, const WorkerMap& workers, const pb::DataFile& file);

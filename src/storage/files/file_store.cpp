@@ -97,7 +97,7 @@ bool FileStore::is_published(std::uint64_t dataset_id) const {
   return std::ranges::any_of(directories_, [&](const auto& directory) { return directory->is_published(dataset_id); });
 }
 
-void FileStore::confirm_replica(const DataFileInfo& file, const pb::Replica& replica) const {
+void FileStore::confirm_replica(const DataFileInfo& file, const pb::Replica& replica, const std::stop_token& stop) {
   try {
     ManagedDirectory& directory = get_directory(replica.disk_index());
     if (!directory.get_disk().is_usable() && !replica.imported().is_external()) {
@@ -115,6 +115,7 @@ void FileStore::confirm_replica(const DataFileInfo& file, const pb::Replica& rep
       throw;
     }
     directory.get_disk().check_readable(*opened->data);
+    if (replica.imported().has_content_fingerprint()) tmpfs_checksums_.confirm_content(replica.imported(), stop);
   } catch (const Error&) {
     rethrow_as_replica_error(file, replica);
   }

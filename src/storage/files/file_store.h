@@ -55,8 +55,9 @@ class FileStore {
   bool is_published(std::uint64_t dataset_id) const;
 
   // Returns normally if this worker can serve `replica` now: a managed file is complete and has the expected size on a
-  // usable disk; an imported file is unchanged. Reads no records. Throws BadReplicaError.
-  void confirm_replica(const DataFileInfo& file, const pb::Replica& replica) const;
+  // usable disk; an imported file is unchanged. Reads records only for TmpfsChecksums::confirm_content(). Throws
+  // BadReplicaError and CancelledError.
+  void confirm_replica(const DataFileInfo& file, const pb::Replica& replica, const std::stop_token& stop = {});
 
   // Returns the disk from which to read `replica`. A reader's manifest may be older than a change of the disks' order,
   // so this is another disk if only that has the managed file.

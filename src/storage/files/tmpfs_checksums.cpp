@@ -42,14 +42,19 @@ BlockHashes read_hashes(io::File& file, std::uint64_t start, std::uint64_t end) 
   return hashes;
 }
 
+void verify_block_hash(const pb::ImportedFile& file, const BlockHashes& hashes, std::uint64_t offset,
+                       std::uint32_t hash) {
+  if (hash == hashes.at(offset / kChecksumBlockSize)) return;
+  throw ChangedFileError("imported file {} has changed in the block at offset={}, probably through a mapping",
+                         file.path(), offset);
+}
+
 }  // namespace
 
 void verify_block_hashes(const pb::ImportedFile& file, const BlockHashes& hashes, std::uint64_t offset, Bytes bytes) {
   for (std::size_t start = 0; start < bytes.size(); start += kChecksumBlockSize) {
     const Bytes block = bytes.subspan(start, std::min(kChecksumBlockSize, bytes.size() - start));
-    if (hash_block(block) == hashes.at((offset + start) / kChecksumBlockSize)) continue;
-    throw ChangedFileError("imported file {} has changed in the block at offset={}, probably through a mapping",
-                           file.path(), offset + start);
+    verify_block_hash(file, hashes, offset + start, hash_block(block));
   }
 }
 
@@ -116,6 +121,28 @@ std::shared_ptr<const BlockHashes> TmpfsChecksums::load_checksums(const pb::Impo
       "imported file {} has changed, probably through a mapping: content_fingerprint={:016x}, but at the import "
       "content_fingerprint={:016x}",
       file.path(), fingerprint, file.content_fingerprint());
+}
+
+void TmpfsChecksums::record_change(const pb::ImportedFile& file, std::uint64_t start, std::uint64_t end) {
+  const MutexLock lock(mutex_);
+  changed_ranges_[{file.path(), file.content_fingerprint()}] = {start, end};
+}
+
+void TmpfsChecksums::confirm_content(const pb::ImportedFile& file, const std::stop_token& stop) {
+  const FileKey key(file.path(), file.content_fingerprint());
+  MutexLock lock(mutex_);
+  if (!changed_ranges_.contains(key)) return;
+  const ByteRange range = changed_ranges_.at(key);
+  run_unlocked(lock, [&] {
+    const std::shared_ptr<const BlockHashes> expected = load_checksums(file, stop);
+    const BlockHashes hashes = calls_.run(file.path(), [file, roots = calls_.share_roots(), range] {
+      return read_hashes(*open_imported_file(file, *roots), range.first, range.second);
+    });
+    for (std::size_t index = 0; index < hashes.size(); ++index)
+      verify_block_hash(file, *expected, range.first + index * kChecksumBlockSize, hashes[index]);
+  });
+  const auto entry = changed_ranges_.find(key);
+  if (entry != changed_ranges_.end() && entry->second == range) changed_ranges_.erase(entry);
 }
 
 std::shared_ptr<TmpfsChecksums::Scan> TmpfsChecksums::find_or_add_scan(const pb::ImportedFile& file) {

@@ -2,9 +2,12 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stop_token>
+#include <string>
+#include <utility>
 
 #include "proto/dataset.pb.h"
 #include "storage/files/root_calls.h"
@@ -37,8 +40,17 @@ class TmpfsChecksums {
   // it has to read the file and finds it changed, and CancelledError.
   std::shared_ptr<const BlockHashes> load_checksums(const pb::ImportedFile& file, const std::stop_token& stop);
 
+  // Records that a read of the whole blocks [start, end) of `file` has thrown ChangedFileError.
+  void record_change(const pb::ImportedFile& file, std::uint64_t start, std::uint64_t end);
+  // Reads the blocks of the latest record_change() for `file`, if any. Throws ChangedFileError while they differ from
+  // the import, and otherwise as load_checksums().
+  void confirm_content(const pb::ImportedFile& file, const std::stop_token& stop);
+
  private:
   class Scan;
+  // The path and the content_fingerprint.
+  using FileKey = std::pair<std::string, std::uint64_t>;
+  using ByteRange = std::pair<std::uint64_t, std::uint64_t>;
   struct Entry {
     std::uint64_t fingerprint = 0;
     std::shared_ptr<Scan> scan;
@@ -51,6 +63,7 @@ class TmpfsChecksums {
   Mutex mutex_;
   // Most recently used first.
   std::list<Entry> entries_ GUARDED_BY(mutex_);
+  std::map<FileKey, ByteRange> changed_ranges_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::storage

@@ -12,10 +12,10 @@ namespace {
 using ConfirmedFiles = std::vector<const pb::DataFile*>;
 
 // Records a failure of the replica. Returns whether it is there, damaged or not.
-bool confirm_file(TaskRun& run, const pb::DataFile& file, bool reports_damage) {
+bool confirm_file(TaskRun& run, const pb::DataFile& file, bool reports_damage, const std::stop_token& stop) {
   try {
     run.get_context().storage.store->confirm_replica(run.get_file_info(file.id(), file.record_count()),
-                                                     file.replicas(0));
+                                                     file.replicas(0), stop);
     return true;
   } catch (const storage::BadReplicaError& error) {
     if (reports_damage || !error.is_damaged()) run.add_file_failure(file.id(), error);
@@ -61,7 +61,7 @@ void scrub_files(TaskRun& run, const storage::PartitionReader::Options& options,
       } else {
         run.run_scrub_check(storage::ScrubLog::Check::kBlocks, file->id(), read_file);
       }
-      confirm_file(run, *file, /*reports_damage=*/true);
+      confirm_file(run, *file, /*reports_damage=*/true, stop);
     } catch (const storage::BadReplicaError& error) {
       run.add_file_failure(file->id(), error);
     }
@@ -92,7 +92,7 @@ void run_confirm_task(TaskRun& run, const std::stop_token& stop) {
     throw_if_cancelled(stop);
     // Imported files have no checksums.
     const bool needs_scrub = task.scrub() && !replica.has_imported();
-    if (confirm_file(run, file, /*reports_damage=*/!needs_scrub) && needs_scrub) {
+    if (confirm_file(run, file, /*reports_damage=*/!needs_scrub, stop) && needs_scrub) {
       scrub_queues[replica.disk_index()].push_back(&file);
     }
   }
