@@ -298,7 +298,7 @@ def test_worker_starts_while_one_of_its_disks_hangs(start_cluster, tmp_path):
     with mount_bindfs(tmp_path, cluster.list_disks(0)[0]) as daemon:
         pause_daemon(daemon)
         cluster.start_process("worker", 0)
-        wait_until(lambda: cluster.list_nodes()["worker-0"]["state"] != "down", "worker 0 is up", timeout_seconds=60)
+        wait_until(lambda: cluster.list_nodes()["worker-0"]["state"] != "down", "worker 0 is up", timeout_seconds=20)
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="queued writes take all of the memory for transfers")

@@ -194,12 +194,17 @@ def test_sort_behind_slow_uplinks_survives_the_loss_of_a_rack(start_cluster, rac
     assert_same_records(cluster.get_bytes("output"), expected_records)
 
 
-@pytest.mark.parametrize("output", ["history", "output"])
-def test_history_survives_a_rack_although_racks_have_rebooted_during_its_merge(start_cluster, output):
+@pytest.mark.parametrize(
+    "output, rebooted_rack_count, is_encoded_again", [("output", 4, True), ("history", 4, False), ("history", 7, True)]
+)
+def test_history_survives_a_rack_although_racks_have_rebooted_during_its_merge(
+    start_cluster, output, rebooted_rack_count, is_encoded_again
+):
+    """Four racks are too few for wide parity groups that survive one, but the round of a replacement then forms narrow
+    groups. One rack is too few for any."""
     cluster = start_racks(start_cluster, nodes=24)
-    cluster.put_bytes("history", RECORDS[:6_000_000], "--replicas", 13)
-    # The four racks that remain are too few for wide parity groups that survive one.
-    rebooted_indexes = [index for index in range(24) if index % RACK_COUNT < 4]
+    rebooted_indexes = [index for index in range(24) if index % RACK_COUNT < rebooted_rack_count]
+    cluster.put_bytes("history", RECORDS[:6_000_000], "--replicas", len(rebooted_indexes) + 1)
     for index in rebooted_indexes:
         cluster.pause("worker", index)
     wait_until_down(cluster, len(rebooted_indexes))
@@ -212,8 +217,7 @@ def test_history_survives_a_rack_although_racks_have_rebooted_during_its_merge(s
     cluster.throttle_workers("1GB/s")
     counters = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]
     destroy_rack(cluster, RACK_COUNT - 1)
-    # The round of a replacement has formed narrow groups instead.
-    assert ("parity_encoded" in counters) == (output != "history") and "rack_protection_missing" not in counters
+    assert ("parity_encoded" in counters) == is_encoded_again and "rack_protection_missing" not in counters
     assert_same_records(cluster.get_bytes(output), sort_records(RECORDS[:6_000_000]))
 
 
