@@ -19,6 +19,14 @@ with gaps of up to 6 s, on workers without a reserve, so other jobs wait for ove
 priorities, and only aging, which would delay urgent jobs, could end it. That was not tried. Jobs without a deadline also
 still queue behind a scrub on such workers, as behind any job.
 
+Urgent sorts also preempted a repair without end. A repair without `--scrub` is now preempted only once, so a second urgent
+job can be late (`test_deadlines_preempt_a_repair_only_once`). With priorities, seed 0 still fails. The same limit for every
+job was tried and rejected: it makes more urgent jobs late, and although seed 1 passed, seed 0 failed.
+
+`test_new_leader_continues_the_record_check_of_a_scrub` failed in 7 of 36 runs under load, through its own fault. It derived the
+start of the record check from `bytes_read` of an earlier scrub, which omits the reads that a worker serves after its last
+report, and so failed over during the parity check. It now waits for the tasks of that step, and its limit is half as high.
+
 **Cost.** Eight bytes in the job's record for each dataset, and about 50 bytes of a worker's memory for each file.
 
 **Tests.** The three `test_new_leader_continues_*` in test_repair_progress.py. Expected failures:

@@ -10,8 +10,13 @@
 restore of the catalog. A full or read-only disk cannot store it, so the leader also stores bad blocks in the worker's
 record in the catalog. The first fix kept them only in the leader's memory, which a failover erased. A restart was the only way to clear a wrong mark; [a repair does that](bug-b-14-intact-replicas-marked.md).
 
-**Cost.** Two syncs for each new range. The leader rewrites the worker's record with its next tick. A restored
-backup brings back the marks of its time, until a repair has read those replicas.
+**Cost.** Two syncs for each new range. The leader rewrites the worker's record with its next tick. A restore
+drops the catalog's marks, so it forgets the bad blocks of a full or read-only disk whose worker has restarted. At first it
+kept them, and a tester found repaired files marked (`test_restore_does_not_mark_a_replica_that_was_repaired_after_the_backup`).
+
+**Residue.** That tester also showed that a restarted worker with a read-only disk erased the first bad block of a file from
+the catalog by reporting a second. The leader now merges the reported ranges into the stored ones
+(`test_second_bad_block_on_a_read_only_disk_keeps_the_first_known`).
 
 **Tests.** `test_damage_that_get_has_met_outlasts_a_restart_of_all_processes`,
 `test_bad_block_on_a_read_only_disk_stays_known` and `test_rm_deletes_the_damage_file` in test_known_damage.py.

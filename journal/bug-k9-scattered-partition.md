@@ -11,7 +11,9 @@ of `--group-prefix` or `--partition-like`.
 and it has used fewer than half of its rounds. Otherwise it publishes the output with `partitions_moved`.
 
 A repair rebuilds a grouped partition with parity on one worker, even if its groups then have to be encoded again
-(`test_repair_keeps_a_grouped_partition_on_one_worker`). The repair of replicas can still spread one. That gives no wrong
+(`test_repair_keeps_a_grouped_partition_on_one_worker`). The repair of replicas copies it to the worker that has most of
+it, which is slower. A stalled disk can still spread one; no fix was tried, and
+`test_stalled_disk_leaves_a_grouped_partition_on_one_worker` is an expected failure. That gives no wrong
 answer: a mount shows each partition as one whole file in one worker's `.local`, and fetches the remote part.
 
 The first version also redid a partition whose worker was alive, and had only dropped a replica on a stalled disk.

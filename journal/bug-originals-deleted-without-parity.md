@@ -15,4 +15,9 @@ or disks that may return, stay listed. After a return or an undrain, the copies 
 **Cost.** Such a worker does not become `drained` until there is room for the parity. Nor does one that has files of an
 unavailable dataset with parity.
 
-**Test.** test_repair_without_parity_space.py.
+**Residue.** Two more testers found that "the workers allow" counted only those that accept data. A drain of five of six
+workers gave `SURVIVES` 0, and an outage of two of four cost a parity for good. While too few failure domains accept data,
+the originals now stay listed, and a drain keeps the old parity. Such a worker stays `draining`. On full disks, it takes
+two repairs after a return: one frees the space of the copies, and the next encodes.
+
+**Tests.** test_repair_without_parity_space.py, and `test_drain_keeps_the_parity_if_too_few_failure_domains_stay`.

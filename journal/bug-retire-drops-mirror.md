@@ -6,8 +6,10 @@
 
 **Cause.** Its replica count is 1, which the remaining mirror satisfies.
 
-**Fix.** A repair raises the replica count to 2 if every file has imported copies in two failure domains, one of them
-drains, and two domains remain. That also covers the imports of earlier releases. Setting the count at the import was
+**Fix.** A repair raises the replica count to 2 if some file has imported copies in two failure domains, and one of them
+drains. The first fix required that of every file, and two remaining domains; a tester lost a mirror through each condition.
+With one domain left, `nodes retire` now exits with 1 (`test_retirement_keeps_a_mirror_that_no_other_worker_can_replace`).
+That also covers the imports of earlier releases. Setting the count at the import was
 rejected, because any outage would then copy the files.
 
 **Cost.** The retirement copies the files. From then on, the dataset is repaired like any other with two replicas. Of
