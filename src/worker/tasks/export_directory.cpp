@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "io/file.h"
 #include "io/paths.h"
 #include "io/small_file.h"
 #include "storage/files/export_file_name.h"
+#include "util/concurrency/mutex.h"
 #include "util/concurrency/wait.h"
 #include "util/fingerprint.h"
 #include "util/json.h"
@@ -55,6 +57,38 @@ std::optional<std::uint64_t> find_current_copy_id(const fs::path& directory, con
   const std::optional<pb::ExportMarker> marker = read_marker(directory / kCompleteMarkerName);
   return marker && get_export_id(*marker) == get_export_id(confirmed) ? find_copy_id(directory, *marker) : std::nullopt;
 }
+
+// Excludes the other threads of the process from one staging directory.
+class StagingLock {
+ public:
+  // Throws IoError if another thread has the lock, because that one may hang.
+  explicit StagingLock(fs::path path) : path_(std::move(path)) {
+    LockedPaths& locked = get_locked_paths();
+    const MutexLock lock(locked.mutex);
+    if (!locked.paths.insert(path_).second) throw IoError("an earlier task still uses directory {}", path_.string());
+  }
+  StagingLock(const StagingLock&) = delete;
+  StagingLock& operator=(const StagingLock&) = delete;
+  ~StagingLock() {
+    LockedPaths& locked = get_locked_paths();
+    const MutexLock lock(locked.mutex);
+    locked.paths.erase(path_);
+  }
+
+ private:
+  struct LockedPaths {
+    Mutex mutex;
+    std::set<fs::path> paths GUARDED_BY(mutex);
+  };
+
+  static LockedPaths& get_locked_paths() {
+    // Never destroyed, because the thread of a hung root may outlive main().
+    static auto* const locked = new LockedPaths();
+    return *locked;
+  }
+
+  const fs::path path_;
+};
 
 }  // namespace
 
@@ -347,6 +381,8 @@ void ExportDirectory::restore_latest_backup() const {
 }
 
 void ExportDirectory::revoke() const {
+  // The ledger repeats the task of a worker that was lost, or whose call has timed out, under the same attempt.
+  const StagingLock lock(staging_path_);
   claim_and_run([this] {
     if (!list_backup_names().empty()) return restore_latest_backup();
     // The _SUCCESS of a failed job would hide earlier exports from readers, so foreign files must not keep it.

@@ -288,6 +288,18 @@ TEST_F(ExportReplacementTest, WorkersThatShareTheDirectoryRetireItInAnyInterleav
   }
 }
 
+TEST_F(ExportReplacementTest, RevocationThatIsRepeatedWhileItRunsRestoresTheOldExport) {
+  for (std::size_t rename_index = 0;; ++rename_index) {
+    SCOPED_TRACE(rename_index);
+    reset_directory();
+    run_steps(list_replacement_steps(2));
+    const RenameHook hook(rename_index, [&] { EXPECT_FALSE(try_revoke(3)); });
+    EXPECT_TRUE(try_revoke(3));
+    expect_export(1, "old");
+    if (!hook.has_run()) break;
+  }
+}
+
 TEST_F(ExportReplacementTest, ForeignFileDoesNotKeepTheMarkerOfAFailedJob) {
   fs::remove_all(directory_);
   run_steps(list_replacement_steps(2));
