@@ -27,10 +27,11 @@ A link that an operator has made on purpose needs a prefix for its target. An im
 An import resolved a path and then opened it, so a link that appeared in between registered another team's inode under a
 permitted path. The path now comes from the open descriptor, and the roots and prefixes apply to that.
 
-An export checks its directory once for each step, and then uses paths. By reading, a local user who exchanges the
-directory for a link during a step is not stopped. Ending that needs every call of an export to be relative to a
-descriptor, which was not tried.
+An export checked its directory once for each step, and then used paths. So a local user who exchanged the directory for a
+link made the worker write elsewhere. With a limited token, each call of an export that opens or changes an entry now
+resolves its path by `openat2` with `RESOLVE_NO_SYMLINKS`. That costs one or two more calls each. `stat` and listings still
+follow such a link, so an error message can name a file behind it.
 
 ## Tests
 
-`test_token_links.py`, and `FileStoreTest.ImportHasThePathOfTheFileThatWasOpened`.
+`test_token_links.py`, `SymlinkRefusalTest`, and `FileStoreTest.ImportHasThePathOfTheFileThatWasOpened`.

@@ -1,9 +1,12 @@
 #include "io/file_system.h"
 
 #include <fmt/format.h>
+#include <linux/openat2.h>
 #include <sys/file.h>
+#include <sys/syscall.h>
 
 #include <atomic>
+#include <utility>
 
 namespace pipesort::io {
 namespace {
@@ -20,6 +23,29 @@ void reset_call_counter() {
   if (call_counter != nullptr) *call_counter = 0;
 }
 
+thread_local bool is_refusing_symlinks = false;
+
+FileDescriptor open_without_symlinks(const FileSystem::Path& path, int flags, mode_t mode) {
+  const bool creates_file = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
+  const open_how how{.flags = static_cast<std::uint64_t>(flags | O_CLOEXEC),
+                     .mode = creates_file ? mode : 0,
+                     .resolve = RESOLVE_NO_SYMLINKS};
+  return FileDescriptor(
+      static_cast<int>(TEMP_FAILURE_RETRY(::syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how))));
+}
+
+std::string get_descriptor_path(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
+
+// Calls `system_call`, which must not follow a link in the last component, with `path`. Under a ScopedSymlinkRefusal,
+// it gets an equivalent path through a descriptor of the parent directory.
+template <typename SystemCall>
+int call_on_entry(const FileSystem::Path& path, SystemCall system_call) {
+  if (!is_refusing_symlinks) return system_call(path.c_str());
+  const FileSystem::Path entry = path.has_filename() ? path : path.parent_path();
+  const FileDescriptor parent = open_without_symlinks(entry.parent_path(), O_PATH | O_DIRECTORY, 0);
+  return parent ? system_call((get_descriptor_path(parent.get()) / entry.filename()).c_str()) : -1;
+}
+
 std::optional<FileSystem::Path> convert_result(FileSystem::Path path, const std::error_code& error) {
   if (!error) return path;
   errno = error.value();
@@ -29,17 +55,22 @@ std::optional<FileSystem::Path> convert_result(FileSystem::Path path, const std:
 }  // namespace
 
 FileDescriptor FileSystem::open(const Path& path, int flags, mode_t mode) {
+  if (is_refusing_symlinks) return open_without_symlinks(path, flags, mode);
   return FileDescriptor(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, mode)));
 }
 
-int FileSystem::mkdir(const Path& path, mode_t mode) { return ::mkdir(path.c_str(), mode); }
+int FileSystem::mkdir(const Path& path, mode_t mode) {
+  return call_on_entry(path, [&](const char* entry) { return ::mkdir(entry, mode); });
+}
 
-int FileSystem::rmdir(const Path& path) { return ::rmdir(path.c_str()); }
+int FileSystem::rmdir(const Path& path) { return call_on_entry(path, ::rmdir); }
 
-int FileSystem::unlink(const Path& path) { return ::unlink(path.c_str()); }
+int FileSystem::unlink(const Path& path) { return call_on_entry(path, ::unlink); }
 
 int FileSystem::rename(const Path& old_path, const Path& new_path) {
-  return ::rename(old_path.c_str(), new_path.c_str());
+  return call_on_entry(old_path, [&](const char* old_entry) {
+    return call_on_entry(new_path, [&](const char* new_entry) { return ::rename(old_entry, new_entry); });
+  });
 }
 
 int FileSystem::rename_exclusively(const Path& old_path, const Path& new_path) {
@@ -53,11 +84,16 @@ int FileSystem::fchown(int descriptor, uid_t user_id, gid_t group_id) {
 }
 
 int FileSystem::link(int descriptor, const Path& path) {
-  const std::string source = fmt::format("/proc/self/fd/{}", descriptor);
-  return ::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW);
+  const std::string source = get_descriptor_path(descriptor);
+  return call_on_entry(
+      path, [&](const char* entry) { return ::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, entry, AT_SYMLINK_FOLLOW); });
 }
 
-int FileSystem::chmod(const Path& path, mode_t mode) { return ::chmod(path.c_str(), mode); }
+int FileSystem::chmod(const Path& path, mode_t mode) {
+  if (!is_refusing_symlinks) return ::chmod(path.c_str(), mode);
+  const FileDescriptor file = open_without_symlinks(path, O_PATH, 0);
+  return file ? ::chmod(get_descriptor_path(file.get()).c_str(), mode) : -1;
+}
 
 int FileSystem::stat(const Path& path, struct stat& status) { return ::stat(path.c_str(), &status); }
 
@@ -152,6 +188,11 @@ FileSystem& get_file_system() {
 ScopedCallCounterReset::ScopedCallCounterReset(std::atomic<int>& counter) { call_counter = &counter; }
 
 ScopedCallCounterReset::~ScopedCallCounterReset() { call_counter = nullptr; }
+
+ScopedSymlinkRefusal::ScopedSymlinkRefusal(bool is_enabled)
+    : was_enabled_(std::exchange(is_refusing_symlinks, is_enabled)) {}
+
+ScopedSymlinkRefusal::~ScopedSymlinkRefusal() { is_refusing_symlinks = was_enabled_; }
 
 ScopedFileSystem::ScopedFileSystem(FileSystem& file_system)
     : previous_(get_current_file_system().exchange(&file_system)) {}

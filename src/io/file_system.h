@@ -98,6 +98,19 @@ class ScopedCallCounterReset {
   ~ScopedCallCounterReset();
 };
 
+// While it exists and `is_enabled` holds, the current thread's calls of open, mkdir, rmdir, unlink, rename, link and
+// chmod fail with ELOOP instead of following a symbolic link in any component. Their paths must be absolute.
+class ScopedSymlinkRefusal {
+ public:
+  explicit ScopedSymlinkRefusal(bool is_enabled);
+  ScopedSymlinkRefusal(const ScopedSymlinkRefusal&) = delete;
+  ScopedSymlinkRefusal& operator=(const ScopedSymlinkRefusal&) = delete;
+  ~ScopedSymlinkRefusal();
+
+ private:
+  const bool was_enabled_;
+};
+
 // Replaces the file system of the process while it exists. No call may be in progress when it is destroyed.
 class ScopedFileSystem {
  public:

@@ -1,11 +1,14 @@
 """The prefixes of a token apply to paths with their symbolic links resolved."""
 
+import shutil
+
 import pytest
 
 from harness.clients import NamedClient
 from harness.exports import list_export_directories, list_exported_files, read_export, snapshot_files
 from harness.program import EXIT_REFUSED
 from harness.records import assert_same_records, make_records
+from harness.waiting import wait_until
 
 OWN_RECORDS, OTHER_RECORDS = make_records(1000, seed=1), make_records(1000, seed=2)
 
@@ -65,3 +68,25 @@ def test_backup_does_not_link_the_target_of_a_link_in_an_export(cluster, team):
     path.symlink_to(list_exported_files(directories)[0])
     team.run("export", "fraud-1", "fraud-out", "--replace", expected_exit_code=EXIT_REFUSED)
     assert snapshot_files(directories) == expected_files
+
+
+def test_export_does_not_follow_a_link_that_replaces_its_directory_during_a_step(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    for index in range(8):
+        cluster.write_import_file(0, 0, f"in/{index}", make_records(20_000, seed=index))
+    cluster.run("import", "fraud-1", "--glob", "in")
+    team = NamedClient(cluster, "writer", "fraud", "--write-prefix", "fraud-")
+    root = cluster.list_disks(0)[0] / "export"
+    cluster.throttle_workers("10kB/s")
+    export = team.spawn("export", "fraud-1", "fraud-out")
+    wait_until(lambda: list(root.glob("fraud-out/.attempt-*/part-*")), "the step write has begun")
+    [staging_directory] = root.glob("fraud-out/.attempt-*")
+    shutil.copytree(staging_directory, root / "pay-out" / staging_directory.name)
+    expected_files = snapshot_files([root / "pay-out"])
+    cluster.pause("worker", 0)
+    (root / "fraud-out").rename(root / "fraud-moved")
+    (root / "fraud-out").symlink_to("pay-out")
+    cluster.resume("worker", 0)
+    cluster.throttle_workers("1GB/s")
+    assert "token" in export.wait(EXIT_REFUSED).stderr
+    assert snapshot_files([root / "pay-out"]) == expected_files

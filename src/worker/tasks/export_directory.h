@@ -32,6 +32,8 @@ class ExportDirectory {
 
   const std::filesystem::path& get_path() const { return path_; }
   const std::filesystem::path& get_staging_path() const { return staging_path_; }
+  // Whether calls need an io::ScopedSymlinkRefusal, because the resolved path was checked against a token's prefixes.
+  bool refuses_symlinks() const { return !task_->path_prefixes().empty(); }
   bool is_claimed() const;
   // Whether retire() has ended under the current claim, so that no file of another attempt is left or can come back.
   bool is_retired() const;

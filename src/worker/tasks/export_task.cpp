@@ -201,8 +201,10 @@ class ExportStep {
   std::invoke_result_t<Function, const ExportDirectory&> call_in_directory(const ExportDirectory& directory,
                                                                            Function function) const {
     // The directory refers to the spec.
-    return calls_.run(directory.get_path(),
-                      [spec = run_.share_spec(), directory, function] { return function(directory); });
+    return calls_.run(directory.get_path(), [spec = run_.share_spec(), directory, function] {
+      const io::ScopedSymlinkRefusal refusal(directory.refuses_symlinks());
+      return function(directory);
+    });
   }
 
   // `action` returns nothing, or a part of the task's result.

@@ -80,7 +80,8 @@ void write_piece(TaskRun& run, storage::PartitionReader::Options options, const 
   options.first_record = piece.section->first_content_record() + piece.first_record;
   options.record_count = piece.record_count;
   PlainFileWriter writer(context.disks->get_disk(piece.destination->disk_index), piece.destination->calls, pool,
-                         directory.get_staging_path() / name, piece.record_count * options.record_size);
+                         directory.get_staging_path() / name, piece.record_count * options.record_size,
+                         directory.refuses_symlinks());
   storage::PartitionReader reader(context.storage, options, piece.section->content(), run.get_spec().worker_addresses(),
                                   stop);
   record::Tally tally;
