@@ -6,7 +6,6 @@
 | --- | --- |
 | A rebuild waits for one hung disk after another has recovered (regression) | By the code, `wait_or_replace_column` keeps a suspect source |
 | A lost worker and a failover during sampling fail a sort for space | The new leader admits it again |
-| A worker with 48 MiB reaches 52,520 KiB | Unknown |
 
 **Fix.** None has been tried.
 

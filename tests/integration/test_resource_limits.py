@@ -65,6 +65,19 @@ def test_peak_rss_allows_for_the_number_of_disks(start_cluster, memory_mib, disk
     assert max(node["peak_rss_bytes"] for node in status["nodes"]) <= memory_mib << 20
 
 
+def test_peak_rss_of_the_smallest_worker_allows_for_readers_beside_sorts(start_cluster):
+    cluster = start_cluster(nodes=7, racks=2, disks=4, memory="48MiB", threads=4, tls=True)
+    cluster.run("generate", "history", "--records", 1_000_000)
+    cluster.run("generate", "small", "--records", 50_000)
+    for protection in 3 * [["--parity"], ["--replicas", 2]]:
+        commands = [["sort", "history", "output", "--replace", *protection], ["get", "history", "/dev/null"],
+                    ["verify", "small"], ["sort", "small", "small", "--replace"]]
+        for client in [cluster.spawn(*command) for command in commands]:
+            client.wait()
+    status = cluster.run_json("sort", "history", "output", "--replace")
+    assert max(node["peak_rss_bytes"] for node in status["nodes"]) <= 48 << 20
+
+
 def test_peak_rss_excludes_the_process_that_started_the_worker(start_cluster):
     cluster = start_cluster(nodes=1, disks=1, memory="64MiB", failure_timeout="2s")
     parent_memory = b"x" * (256 << 20)

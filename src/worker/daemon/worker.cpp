@@ -6,7 +6,11 @@
 #include <link.h>
 #include <malloc.h>
 
+#include <thread>
+
 #include "io/memory_limit.h"
+#include "plan/pipeline_settings.h"
+#include "util/concurrency/wait.h"
 #include "util/descriptor_limit.h"
 #include "util/logging.h"
 #include "worker/round/round_task.h"
@@ -54,6 +58,11 @@ void release_code_pages() {
   dl_iterate_phdr(release_segments, nullptr);
 }
 
+void release_code_pages_periodically(const std::stop_token& stop) {
+  constexpr Seconds kReleaseInterval{0.25};
+  while (sleep_unless_stopped(kReleaseInterval, stop)) release_code_pages();
+}
+
 }  // namespace
 
 void run_worker(const std::filesystem::path& config_path, const std::stop_token& stop) {
@@ -67,6 +76,11 @@ void run_worker(const std::filesystem::path& config_path, const std::stop_token&
   // Otherwise one large control message raises these limits to its size, and that much freed memory stays resident.
   mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
   mallopt(M_TRIM_THRESHOLD, 2 * kMiB);
+  // The smallest arena takes a part of the allowance for the program, so only the code in use may stay resident.
+  std::jthread code_releaser;
+  if (plan::get_arena_bytes(get_plannable_memory_bytes(config)) == plan::get_arena_bytes(plan::kMinWorkerMemoryBytes)) {
+    code_releaser = std::jthread(release_code_pages_periodically);
+  }
   serve_worker(config, stop);
 }
 
