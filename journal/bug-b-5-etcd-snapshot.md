@@ -28,15 +28,21 @@ A third tester showed that the renewal kept what the leader had done before the 
 ended then had its confirmed files deleted, and a revived token removed a dataset. The renewal now drops the cleanup of such a
 job, and until a worker has registered, named clients get 503 for every change (`test_restore_before_workers.py`).
 
-A fourth tester let a worker register first that was new, or had missed the later commits. These rules now hold until all awaited
-workers have registered or timed out, increments of the version are deferred until then, and reads get 503 too. After a failover
-with a dead worker, named clients therefore wait for `failure_timeout`, and without any worker they cannot list datasets or jobs.
+A fourth tester let a worker register first that was new, or had missed the later commits. Waiting until the awaited workers had
+timed out only narrowed that. Now the catalog counts as confirmed once a majority has registered, and the missing workers count under
+later leaders too. Until then a named client's removal or replacement keeps the old dataset, which a renewal lists again, and it
+cannot delete an export. A renewal also drops the tombstones and cleanups of every leader that the revealing worker has not seen.
+The header has the version at the start of recent terms, so a snapshot cannot catch up across a second failover. That replaced
+an attempt to defer the increments, which a failover would have lost.
 
-**Open.** If only such workers register in time, no running process knows of the later state. Waiting for every worker would let
-one dead machine block the cluster after each failover. `test_first_worker_does_not_confirm_a_snapshot` has an expected failure.
+**Open.** If most workers have missed a revocation, and only they register, every message is the same as in a failover during the outage
+of the others. That cluster must free space, so the outdated workers delete their files. The other workers keep theirs, which a second
+restore of the snapshot lists again. `test_revoked_token_deletes_no_dataset` has an expected failure for it.
 
 **Cost.** One more key in the commit of a success, and one small synced write on each disk after it, in the background.
 The network protocol version is 5. If all workers lose power before that write, and etcd is then restored, that last
-success goes unnoticed.
+success goes unnoticed. If half of the workers are lost together with the leader, named clients free no space and delete no export
+until one of them returns or is removed. Without any worker, a new leader lists no datasets or jobs for them.
 
-**Tests.** The three `test_etcd_snapshot_*` tests in test_catalog_integrity.py, which fail on 0.4.1.
+**Tests.** The three `test_etcd_snapshot_*` tests in test_catalog_integrity.py, which fail on 0.4.1, and
+`test_snapshot_with_outdated_workers.py`.

@@ -1,6 +1,5 @@
 """A restored catalog does no harm before the workers have registered, and learns the newer workers from them."""
 
-import json
 import shutil
 
 import pytest
@@ -11,26 +10,10 @@ from harness.exports import list_export_directories, read_latest_export, submit_
 from harness.program import EXIT_FAILED, EXIT_REFUSED
 from harness.puts import wait_for_phase
 from harness.records import make_records
+from harness.snapshots import restore_snapshot_without_workers, start_leader
 from harness.waiting import wait_until
 
 RECORDS = make_records(30_000)
-
-
-def start_leader(cluster, worker_count):
-    cluster.start_process("coordinator", 0)
-    wait_until(lambda: Api(cluster).get_role() == "leader", "the coordinator leads")
-    wait_until(
-        lambda: sum(node["state"] == "up" for node in cluster.list_nodes().values()) == worker_count,
-        f"{worker_count} workers are up",
-    )
-
-
-def restore_snapshot_without_workers(cluster, path):
-    cluster.stop()
-    shutil.rmtree(cluster.directory / "etcd-0" / "data")
-    shutil.move(path, cluster.directory / "etcd-0" / "data")
-    cluster.start_process("etcd", 0)
-    start_leader(cluster, worker_count=0)
 
 
 def restore_backup(cluster, path, worker_count):
@@ -123,42 +106,6 @@ def test_worker_that_was_removed_before_the_backup_is_not_adopted(start_cluster,
     cluster.start_process("worker", 1)
     wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker-1 is up")
     assert "worker-2" not in cluster.list_nodes()
-
-
-def start_worker(cluster, index):
-    cluster.start_process("worker", index)
-    wait_until(lambda: cluster.list_nodes().get(f"worker-{index}", {}).get("state") == "up", "the worker is up")
-
-
-@pytest.mark.parametrize("first_worker", [
-    "outdated", "new",
-    pytest.param("alone", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="no running process knows of the revocation"))])
-def test_first_worker_does_not_confirm_a_snapshot(start_cluster, tmp_path, first_worker):
-    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
-    if first_worker == "new":
-        cluster.kill_workers_and_wait(1)
-        cluster.run("nodes", "remove", "worker-1")
-    cluster.put_bytes("data", RECORDS)
-    client = NamedClient(cluster, "writer", "former")
-    copy_etcd_directory(cluster, tmp_path / "etcd")
-    if first_worker != "new":
-        cluster.kill_workers_and_wait(1)
-    cluster.run("credentials", "token", "revoke", "--name", "former")
-    # The workers, the put and the revocation have each incremented it.
-    path = cluster.list_disks(0)[0] / "leader.json"
-    wait_until(lambda: int(json.loads(path.read_text())["catalog_version"]) >= 4, "the version is stored")
-    if first_worker != "alone":
-        configure_coordinator(cluster, failure_timeout="300s")
-    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
-    start_worker(cluster, 1)
-    if first_worker == "alone":
-        cluster.run("verify", "data")
-    assert Api(cluster).request("DELETE", "/v1/datasets/data", token=client.token).status == 503
-    cluster.kill("coordinator", 0)
-    start_leader(cluster, worker_count=1)
-    start_worker(cluster, 0)
-    client.run("ls", expected_exit_code=EXIT_REFUSED)
 
 
 def test_backup_of_a_new_catalog_adopts_no_worker_of_the_previous_one(start_cluster, tmp_path):

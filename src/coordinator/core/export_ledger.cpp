@@ -197,6 +197,7 @@ void ExportLedger::stage_job_end(const std::string& job_id) {
   const auto entry = find_running_job(job_id);
   if (entry == cleanups_.end()) return;
   entry->second.record.set_has_job_ended(true);
+  entry->second.record.set_leader_revision(term_.leader_revision);
   entry->second.record.set_has_ended_before_registration(membership_.may_catalog_be_outdated());
   stage_record();
   term_.catalog.run_after_commit([this] { handle_tick(); });

@@ -36,6 +36,7 @@ GarbageCollector::GarbageCollector(TermState& term, Membership& membership, cata
 void GarbageCollector::stage_tombstone(std::uint64_t dataset_id, pb::DatasetCommand::Action action) {
   pb::Tombstone tombstone;
   tombstone.set_sequence(recent_tombstones_.empty() ? 1 : recent_tombstones_.back().sequence() + 1);
+  tombstone.set_leader_revision(term_.leader_revision);
   *tombstone.mutable_command() = make_command(dataset_id, action);
   term_.catalog.put(make_catalog_key(kTombstonePrefix, dataset_id), tombstone);
   term_.catalog.run_after_commit([this, command = tombstone.command()] {

@@ -79,6 +79,19 @@ Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& rec
       worker.damaged_files[file.file_id()] = file;
     }
     if (record.is_live()) awaited_names_.insert(record.name());
+    if (record.is_live() || record.is_missing()) missing_names_.insert(record.name());
+  }
+  if (!missing_names_.empty()) return;
+  // All are down, so none is known to have been more recent than the others.
+  for (const auto& entry : workers_) missing_names_.insert(entry.first);
+  changed_names_ = missing_names_;
+}
+
+void Membership::erase_missing_worker(const std::string& name) {
+  missing_names_.erase(name);
+  if (confirmation_count_ <= missing_names_.size()) return;
+  for (const std::string& missing_name : std::exchange(missing_names_, {})) {
+    if (!is_awaited(missing_name)) changed_names_.insert(missing_name);
   }
 }
 
@@ -106,6 +119,8 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
     for (const std::string& awaited : awaited_names_) sessions_.at(awaited).received_seconds = term_.get_seconds();
   }
   if (is_awaited(name) || (workers_.contains(name) && workers_.at(name).is_live)) check_name_conflict(registration);
+  if (workers_.contains(name) && workers_.at(name).incarnation == 0) ++confirmation_count_;
+  erase_missing_worker(name);
   Session& session = sessions_[name];
   // Each new worker increments the catalog's version, so no ID repeats.
   if (!workers_.contains(name)) session.membership_id = term_.catalog_id ^ term_.catalog_version;
@@ -307,15 +322,12 @@ void Membership::mark_changed(const std::string& name) {
 }
 
 void Membership::stage_changed_records() {
-  if (has_deferred_version_ && !is_awaiting_workers()) {
-    stage_catalog_version();
-    term_.catalog.run_after_commit([this] { announce_catalog_version(); });
-  }
   for (const std::string& name : std::exchange(changed_names_, {})) {
     const std::string key = make_catalog_key(kWorkerPrefix, name);
     if (const auto entry = workers_.find(name); entry != workers_.end()) {
       pb::WorkerRecord record = make_record(entry->second, is_awaited(name));
       record.set_membership_id(sessions_.at(name).membership_id);
+      record.set_is_missing(!record.is_live() && missing_names_.contains(name));
       const std::deque<std::uint64_t>& superseded = sessions_.at(name).superseded_incarnations;
       record.mutable_superseded_incarnations()->Add(superseded.begin(), superseded.end());
       for (const auto& [file_id, file] : entry->second.damaged_files) {
@@ -391,10 +403,10 @@ void Membership::send(const std::string& name, pb::CoordinatorMessage& message) 
 
 void Membership::stage_catalog_version() {
   if (!has_any_registration_) return;
-  has_deferred_version_ = is_awaiting_workers();
-  if (has_deferred_version_) return;
   const std::uint64_t version = term_.catalog_version + 1;
-  term_.catalog.put(kCatalogHeaderKey, make_catalog_header(term_.catalog_id, version));
+  pb::CatalogHeader header = make_catalog_header(term_.catalog_id, version);
+  header.mutable_term_starts()->Add(term_.term_starts.begin(), term_.term_starts.end());
+  term_.catalog.put(kCatalogHeaderKey, header);
   term_.catalog.run_after_commit([this, version] { term_.catalog_version = std::max(term_.catalog_version, version); });
 }
 
@@ -471,6 +483,7 @@ void Membership::forget_worker(const std::string& name) {
   }
   mark_changed(name);
   stage_removal({name, sessions_.at(name).membership_id});
+  erase_missing_worker(name);
   sessions_.erase(name);
   workers_.erase(name);
   // Even if it registers again at once, the others must get the version of that commit.

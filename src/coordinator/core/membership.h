@@ -17,6 +17,10 @@ namespace pipesort::coordinator {
 //
 // A new leader *awaits* the workers that were live under the previous one: for one failure timeout they are neither
 // live nor lost.
+//
+// Only a registration can reveal that etcd has been restored from a snapshot, and any one worker may have missed the
+// later commits. The catalog is *confirmed* once more of its workers have registered than are *missing*. Those are the
+// awaited ones, also after their timeout and under later leaders.
 class Membership {
  public:
   Membership(TermState& term, const std::vector<pb::WorkerRecord>& records,
@@ -26,10 +30,10 @@ class Membership {
   // Changes whenever a worker or a replica may have become usable or unusable.
   std::uint64_t get_version() const { return version_; }
   bool is_awaiting_workers() const { return !awaited_names_.empty(); }
-  // Only a registration can reveal that etcd has been restored from a snapshot, and any one worker may have missed the
-  // later commits.
-  bool may_catalog_be_outdated() const {
-    return is_awaiting_workers() || (!has_any_registration_ && !workers_.empty());
+  bool may_catalog_be_outdated() const { return is_awaiting_workers() || !missing_names_.empty(); }
+  // Unlike may_catalog_be_outdated(), it ends with one registration and the timeouts of the other workers.
+  bool is_awaiting_confirmation() const {
+    return !missing_names_.empty() && (is_awaiting_workers() || !has_any_registration_);
   }
   bool is_awaited(const std::string& name) const { return awaited_names_.contains(name); }
   bool is_connected(const std::string& name) const;
@@ -66,7 +70,7 @@ class Membership {
 
   // Increments the catalog's version with the next commit. Each later message tells it to a worker, which can then
   // reveal a copy of etcd that lacks this commit. Does nothing until a worker has registered, lest such a copy catch up
-  // first, and defers the increment while workers are awaited.
+  // first.
   void stage_catalog_version();
   // Sends an empty message to all workers, for a commit that no other message follows.
   void announce_catalog_version();
@@ -108,6 +112,7 @@ class Membership {
 
   double get_timeout_seconds(const Session& session) const;
   bool may_be_isolated() const;
+  void erase_missing_worker(const std::string& name);
   // Returns the workers of another catalog that this one neither lists nor has removed.
   std::vector<MembershipKey> list_unknown_workers(const pb::WorkerNames& names) const;
   void stage_removal(const MembershipKey& key);
@@ -129,7 +134,10 @@ class Membership {
   bool has_any_registration_ = false;
   // When may_be_isolated() was last true.
   double isolation_seconds_ = 0;
-  bool has_deferred_version_ = false;
+  // Empty once the catalog is confirmed.
+  std::set<std::string> missing_names_;
+  // The workers of the catalog that have registered with this leader.
+  std::size_t confirmation_count_ = 0;
   std::set<MembershipKey> removed_workers_;
   std::set<std::string> changed_names_;
   std::vector<std::string> announced_names_;

@@ -22,6 +22,8 @@
 namespace pipesort::coordinator {
 namespace {
 
+constexpr std::size_t kMaxTermStartCount = 64;
+
 TermState begin_term(catalog::CatalogStore& store, CoordinatorEnvironment& environment, std::int64_t leader_revision,
                      const CoordinatorOptions& options, const catalog::CatalogEntries& entries) {
   TermState term{environment, options, leader_revision, CatalogWriter(store),
@@ -29,7 +31,11 @@ TermState begin_term(catalog::CatalogStore& store, CoordinatorEnvironment& envir
   const pb::CatalogHeader header =
       entries.empty() ? make_catalog_header(environment.generate_id()) : read_catalog_header(entries);
   term.catalog_id = header.catalog_id();
-  term.catalog_version = term.initial_catalog_version = header.version();
+  term.catalog_version = header.version();
+  term.term_starts.assign(header.term_starts().begin(), header.term_starts().end());
+  if (term.term_starts.size() >= kMaxTermStartCount) term.term_starts.erase(term.term_starts.begin());
+  term.term_starts.emplace_back().set_leader_revision(leader_revision);
+  term.term_starts.back().set_catalog_version(header.version());
   if (entries.empty()) term.catalog.put(kCatalogHeaderKey, header);
   return term;
 }
@@ -39,10 +45,14 @@ TermState begin_term(catalog::CatalogStore& store, CoordinatorEnvironment& envir
 void end_term_if_outdated(TermState& term, catalog::CatalogStore& store, const pb::Registration& registration) {
   const auto known = std::ranges::find(registration.known_leaders(), term.catalog_id, &pb::StoredLeader::catalog_id);
   if (known == registration.known_leaders().end()) return;
+  // A snapshot may have caught up with the worker's version since it was restored.
+  const auto next_term =
+      std::ranges::upper_bound(term.term_starts, known->leader_revision(), {}, &pb::TermStart::leader_revision);
   const std::uint64_t version =
-      known->leader_revision() == term.leader_revision ? term.catalog_version : term.initial_catalog_version;
+      next_term == term.term_starts.end() ? term.catalog_version : next_term->catalog_version();
   if (known->leader_revision() <= term.leader_revision && known->catalog_version() <= version) return;
-  commit_restored_catalog(store, term.environment.generate_id(), term.environment.get_unix_ms());
+  commit_restored_catalog(store, term.environment.generate_id(), term.environment.get_unix_ms(),
+                          /*min_outdated_revision=*/std::min(known->leader_revision() + 1, term.leader_revision));
   const std::string message = fmt::format(
       "worker {} has seen leader_revision={} and catalog_version={}, but etcd is back at leader_revision={} and "
       "catalog_version={}",
@@ -110,8 +120,10 @@ struct Coordinator::State {
     term.catalog.commit();
   }
 
-  void commit_removal(std::uint64_t request_id, const std::string& subject, const pb::DatasetList& datasets) {
-    for (const pb::DatasetStatus& dataset : datasets.datasets()) cluster.datasets.stage_retirement(dataset.name());
+  void commit_removal(std::uint64_t request_id, const std::string& subject, const pb::DatasetList& datasets,
+                      bool is_named_client) {
+    for (const pb::DatasetStatus& dataset : datasets.datasets())
+      cluster.datasets.stage_retirement(dataset.name(), is_named_client);
     removals.stage_result(request_id, subject, datasets);
     commit_with_deletions();
     queue.request_scheduling();
@@ -206,6 +218,13 @@ void Coordinator::handle_tick() {
 pb::JobStatus Coordinator::submit_job(const pb::JobRequest& request, const std::string& client_name,
                                       const std::vector<std::string>& path_prefixes) {
   state_->begin_input();
+  // Unlike the retirement of a dataset, the deletion of an export cannot be provisional.
+  if (!client_name.empty() && (request.has_unexport() || request.export_().replace()) &&
+      state_->cluster.membership.may_catalog_be_outdated()) {
+    throw UnavailableError(
+        "the new leader lets a named client delete an export only after most workers have registered: start those "
+        "that are down, or run `nodes remove`");
+  }
   // Workers that have registered since the last tick are committed with the job, so that a new leader awaits them.
   state_->cluster.membership.stage_changed_records();
   const std::string job_id = state_->queue.submit_job(request, client_name, path_prefixes);
@@ -316,18 +335,19 @@ pb::Manifest Coordinator::get_manifest(const std::string& name) const {
 }
 
 pb::DatasetList Coordinator::remove_dataset(const std::string& name, std::optional<std::uint64_t> dataset_id,
-                                            std::uint64_t request_id) {
+                                            std::uint64_t request_id, bool is_named_client) {
   state_->begin_input();
   if (const pb::DatasetList* result = state_->removals.find_result(request_id, name)) return *result;
   pb::DatasetList removed;
   if (dataset_id && state_->cluster.datasets.get_by_name(name)->get_id() != *dataset_id) return removed;
   removed.add_datasets()->set_name(name);
-  state_->commit_removal(request_id, name, removed);
+  state_->commit_removal(request_id, name, removed, is_named_client);
   return removed;
 }
 
 pb::DatasetList Coordinator::expire_datasets(const std::string& prefix, double min_age_seconds,
-                                             std::uint32_t keep_count, bool dry_run, std::uint64_t request_id) {
+                                             std::uint32_t keep_count, bool dry_run, std::uint64_t request_id,
+                                             bool is_named_client) {
   state_->begin_input();
   if (!(min_age_seconds >= 0)) throw InvalidInputError("min_age_seconds={} is negative", min_age_seconds);
   if (const pb::DatasetList* result = state_->removals.find_result(request_id, prefix)) return *result;
@@ -335,7 +355,7 @@ pb::DatasetList Coordinator::expire_datasets(const std::string& prefix, double m
   pb::DatasetList expired =
       select_expired_datasets(list_datasets(), prefix, now_unix_ms - min_age_seconds * 1000, keep_count);
   if (dry_run) return expired;
-  state_->commit_removal(request_id, prefix, expired);
+  state_->commit_removal(request_id, prefix, expired, is_named_client);
   return expired;
 }
 
@@ -399,7 +419,7 @@ void Coordinator::admit_client(const net::ClientIdentity& client) {
 }
 
 void Coordinator::require_current_revocations() const {
-  if (!state_->cluster.membership.may_catalog_be_outdated()) return;
+  if (!state_->cluster.membership.is_awaiting_confirmation()) return;
   throw UnavailableError("the new leader serves this request of a named client only after the workers have registered");
 }
 

@@ -9,7 +9,7 @@
 namespace pipesort::coordinator {
 
 catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id,
-                                                 std::int64_t unix_ms) {
+                                                 std::int64_t unix_ms, std::int64_t min_outdated_revision) {
   if (!entries.empty()) read_catalog_header(entries);
   entries[kCatalogHeaderKey] = make_catalog_header(new_catalog_id).SerializeAsString();
   for (pb::ClientStatus& client : take_catalog_entries<pb::ClientStatus>(entries, kClientPrefix)) {
@@ -24,11 +24,16 @@ catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries
   if (const auto entry = entries.find(kExportLedgerKey); entry != entries.end()) {
     auto ledger = parse_catalog_entry<pb::ExportLedgerRecord>(*entry);
     auto& cleanups = *ledger.mutable_cleanups();
-    const auto may_have_succeeded = [](const pb::ExportCleanup& cleanup) {
-      return !cleanup.has_job_ended() || cleanup.has_ended_before_registration();
+    const auto may_be_outdated = [&](const pb::ExportCleanup& cleanup) {
+      return !cleanup.has_job_ended() || cleanup.has_ended_before_registration() ||
+             cleanup.leader_revision() >= min_outdated_revision;
     };
-    cleanups.erase(std::remove_if(cleanups.begin(), cleanups.end(), may_have_succeeded), cleanups.end());
+    cleanups.erase(std::remove_if(cleanups.begin(), cleanups.end(), may_be_outdated), cleanups.end());
     entry->second = ledger.SerializeAsString();
+  }
+  for (const pb::Tombstone& tombstone : take_catalog_entries<pb::Tombstone>(entries, kTombstonePrefix)) {
+    if (tombstone.leader_revision() >= min_outdated_revision) continue;
+    entries[make_catalog_key(kTombstonePrefix, tombstone.command().dataset_id())] = tombstone.SerializeAsString();
   }
   for (const pb::LeaseRecord& lease : take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix)) {
     if (lease.client().empty()) entries[make_catalog_key(kLeasePrefix, lease.lease_id())] = lease.SerializeAsString();
@@ -51,9 +56,10 @@ catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries
   return entries;
 }
 
-void commit_restored_catalog(catalog::CatalogStore& store, std::uint64_t new_catalog_id, std::int64_t unix_ms) {
+void commit_restored_catalog(catalog::CatalogStore& store, std::uint64_t new_catalog_id, std::int64_t unix_ms,
+                             std::int64_t min_outdated_revision) {
   const catalog::CatalogEntries entries = store.load();
-  catalog::CatalogEntries puts = prepare_restored_catalog(entries, new_catalog_id, unix_ms);
+  catalog::CatalogEntries puts = prepare_restored_catalog(entries, new_catalog_id, unix_ms, min_outdated_revision);
   std::vector<std::string> deletes;
   for (const auto& [key, value] : entries) {
     const auto entry = puts.find(key);

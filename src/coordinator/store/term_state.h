@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string>
+#include <vector>
 
 #include "coordinator/store/catalog.h"
 #include "coordinator/store/environment.h"
@@ -37,9 +38,10 @@ struct TermState {
   CatalogWriter catalog;
   TimeoutClock clock;
   std::uint64_t catalog_id = 0;
-  // CatalogHeader.version at the election, and after the latest commit.
-  std::uint64_t initial_catalog_version = 0;
+  // CatalogHeader.version after the latest commit.
   std::uint64_t catalog_version = 0;
+  // CatalogHeader.term_starts, and then this term.
+  std::vector<pb::TermStart> term_starts;
 
   double get_seconds() const { return clock.get_seconds(); }
 

@@ -1,0 +1,153 @@
+"""Workers that have missed the commits after an etcd snapshot do not make its leader delete confirmed data."""
+
+import json
+
+import pytest
+from harness.api import Api, configure_coordinator
+from harness.backups import copy_etcd_directory
+from harness.clients import NamedClient
+from harness.exports import list_export_directories, read_latest_export, submit_blocked_export
+from harness.program import EXIT_REFUSED
+from harness.puts import wait_for_phase
+from harness.records import assert_same_records, make_records
+from harness.snapshots import restore_snapshot_without_workers, start_leader
+from harness.waiting import wait_until
+
+RECORDS = make_records(30_000)
+
+
+def get_stored_version(cluster, index):
+    return int(json.loads((cluster.list_disks(index)[0] / "leader.json").read_text()).get("catalog_version", 0))
+
+
+def restore_snapshot_before_revocation(cluster, tmp_path, outdated_indexes, **coordinator_options):
+    """Returns the revoked writer. No worker runs afterwards. Worker 0 knows of the revocation."""
+    cluster.put_bytes("data", RECORDS, "--replicas", len(cluster.list_nodes()))
+    client = NamedClient(cluster, "writer", "former")
+    copy_etcd_directory(cluster, tmp_path / "etcd")
+    if outdated_indexes:
+        cluster.kill_workers_and_wait(*outdated_indexes)
+    version = get_stored_version(cluster, 0)
+    cluster.run("credentials", "token", "revoke", "--name", "former")
+    cluster.run("generate", "later", "--records", 0)
+    wait_until(lambda: get_stored_version(cluster, 0) >= version + 2, "the version is stored")
+    configure_coordinator(cluster, **coordinator_options)
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    return client
+
+
+def start_workers(cluster, *indexes):
+    for index in indexes:
+        cluster.start_process("worker", index)
+        wait_until(lambda: cluster.list_nodes().get(f"worker-{index}", {}).get("state") == "up", "the worker is up")
+
+
+def wait_for_renewal(cluster):
+    cluster.start()
+    log_path = cluster.directory / "coordinator-0" / "coordinator.log"
+    wait_until(lambda: "catalog_id_renewed" in log_path.read_text(), "the snapshot is noticed")
+
+
+@pytest.mark.parametrize("is_new_worker", [False, True])
+def test_first_worker_does_not_confirm_a_snapshot(start_cluster, tmp_path, is_new_worker):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
+    if is_new_worker:
+        cluster.kill_workers_and_wait(1)
+        cluster.run("nodes", "remove", "worker-1")
+    client = restore_snapshot_before_revocation(cluster, tmp_path, [] if is_new_worker else [1], failure_timeout="300s")
+    start_workers(cluster, 1)
+    assert Api(cluster).request("DELETE", "/v1/datasets/data", token=client.token).status == 503
+    cluster.kill("coordinator", 0)
+    start_leader(cluster, worker_count=1)
+    start_workers(cluster, 0)
+    client.run("ls", expected_exit_code=EXIT_REFUSED)
+
+
+@pytest.mark.parametrize("worker_count, outdated_indexes", [
+    (2, [1]),
+    (3, [2]),
+    pytest.param(3, [1, 2], marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="it equals a failover during the outage of one worker")),
+])
+@pytest.mark.parametrize("command", ["rm", "replace"])
+def test_revoked_token_deletes_no_dataset(start_cluster, tmp_path, worker_count, outdated_indexes, command):
+    cluster = start_cluster(nodes=worker_count, disks=1, failure_timeout="2s")
+    client = restore_snapshot_before_revocation(cluster, tmp_path, outdated_indexes)
+    start_workers(cluster, *outdated_indexes)
+    # The snapshot catches up with the version of worker 0, and the next leader awaits only the outdated workers.
+    for index in range(5):
+        cluster.run("generate", f"empty-{index}", "--records", 0)
+    cluster.kill("coordinator", 0)
+    start_leader(cluster, worker_count=len(outdated_indexes))
+    if command == "rm":
+        client.run("rm", "data")
+    else:
+        client.run("put", "data", "-", "--replace", "--replicas", 1, stdin_bytes=make_records(1))
+    wait_for_renewal(cluster)
+    names = [name for name in cluster.list_datasets() if not name.startswith("empty-")]
+    assert len(names) == (1 if command == "rm" else 2)
+    assert_same_records(cluster.get_bytes("data" if command == "rm" else max(names)), RECORDS)
+    client.run("ls", expected_exit_code=EXIT_REFUSED)
+
+
+def test_worker_that_reveals_a_snapshot_keeps_the_files_of_its_removals(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
+    client = restore_snapshot_before_revocation(cluster, tmp_path, [1, 2])
+    copy_etcd_directory(cluster, tmp_path / "etcd")
+    start_workers(cluster, 1, 2)
+    client.run("rm", "data")
+    wait_for_renewal(cluster)
+    # It starts after the commands that the workers get when they register.
+    cluster.run("generate", "later", "--records", 1000, "--replicas", 3)
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    cluster.start()
+    assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+def test_revoked_token_deletes_no_export(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
+    client = restore_snapshot_before_revocation(cluster, tmp_path, [1])
+    start_workers(cluster, 1)
+    client.run("ls")
+    replacement = {"name": "data", "directory": "night", "replace": True}
+    for request in [{"unexport": {"directory": "night"}}, {"export": replacement}]:
+        response = Api(cluster).request("POST", "/v1/jobs", request, token=client.token)
+        assert response.status == 503 and "most workers" in response.text
+
+
+def test_cancelled_revived_export_keeps_its_files(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=4, disks=1, failure_timeout="3s")
+    cluster.kill_workers_and_wait(3)
+    cluster.put_bytes("data", RECORDS)
+    submit_blocked_export(cluster, "night", "export", "data", "night", "--job-id", "night")
+    cluster.pause("worker", 0)
+    cluster.throttle_workers("1GB/s", [2])
+    wait_for_phase(cluster, "night", "retire")
+    copy_etcd_directory(cluster, tmp_path / "etcd")
+    cluster.resume("worker", 0)
+    cluster.run("wait", "night")
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    start_workers(cluster, 3)
+    # It starts after the timeouts of the other workers.
+    cluster.run("generate", "empty", "--records", 0)
+    cluster.run("cancel", "night", expected_exit_code=None)
+    wait_for_renewal(cluster)
+    # It starts after any cleanup.
+    cluster.run("export", "data", "later")
+    assert read_latest_export(list_export_directories(cluster)) == RECORDS
+
+
+@pytest.mark.parametrize("worker_count, remedy", [(2, "start"), (2, "remove"), (3, None)])
+def test_removal_frees_the_space_once_the_catalog_is_confirmed(start_cluster, worker_count, remedy):
+    cluster = start_cluster(nodes=worker_count, disks=1, failure_timeout="2s")
+    cluster.put_bytes("data", RECORDS, "--replicas", worker_count)
+    cluster.kill("coordinator", 0)
+    cluster.kill("worker", 1)
+    start_leader(cluster, worker_count - 1)
+    NamedClient(cluster, "writer", "nightly").run("rm", "data")
+    if remedy == "start":
+        cluster.start()
+    elif remedy == "remove":
+        cluster.run("nodes", "remove", "worker-1")
+    wait_until(lambda: not list(cluster.list_disks(0)[0].glob("data/*/*.dat")), "the files are deleted")
+    assert not cluster.list_datasets()
