@@ -19,3 +19,17 @@ The planning of that round therefore counts the discarded runs too.
 **Failed.** The chaos combination `full_disks` got its slow link of 300 kB/s back, then failed `check_termination`, and the link
 was blamed. It failed again with 3 MB/s, and its short form slows no link at all. The cause of that failure was
 [a job that waited for a put behind it](bug-job-waits-for-a-put-behind-it.md).
+
+An earlier long run had a repair of 126 s. Deadlines had preempted it over a dozen times, which now happens once at most.
+
+**Open.** With 300 kB/s and 16 faults, seed 2 passes, and seeds 0 and 1 fail `check_termination`. Both had a slow link and a slow
+disk at once, and no repair held them up.
+
+- Seed 0: a merge kept the slow worker, and took 98 s, although its round continued through three failovers. The others probably
+  lacked the space, since the next two merges were refused for it.
+- Seed 1: a merge left the slow worker out, but had finished output there. Two failovers restarted the encoding of
+  its parity, which then took 31 s. Each new leader also preempted it again for a job that lacked space, because a leader
+  learns of that shortage only by starting the job.
+
+Storing the progress of an encoding was not tried. `full_disks` keeps the 3 MB/s of 0.4.1, and the slower link is the expected
+failure `test_jobs_over_a_very_slow_link_end_despite_failovers`, which excuses only hangs.

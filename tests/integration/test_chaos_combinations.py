@@ -47,6 +47,6 @@ def test_large_sorts_with_priorities_starve_no_job(tmp_path):
 
 @pytest.mark.slow
 @pytest.mark.skipif(FAULT_COUNT <= SHORT_RUN_FAULT_COUNT, reason="only in long runs")
-@pytest.mark.xfail(strict=False, raises=HangError, reason="each failover restarts the step of a repair")
-def test_repair_over_a_very_slow_link_ends_despite_failovers(tmp_path):
+@pytest.mark.xfail(strict=False, raises=HangError, reason="a sort may keep a slow worker, or restart its encoding")
+def test_jobs_over_a_very_slow_link_end_despite_failovers(tmp_path):
     check_long_run(tmp_path, replace(COMBINATIONS[-1], slow_link_bandwidth="300kB/s"))

@@ -81,7 +81,7 @@ COMBINATIONS = (
         {"initial_record_count": 1_600_000},
         first_faults=("crash", "disk_error"),
         free_space_factor=1.15,
-        # See test_repair_over_a_very_slow_link_ends_despite_failovers.
+        # See test_jobs_over_a_very_slow_link_end_despite_failovers.
         slow_link_bandwidth="3MB/s",
     ),
 )
