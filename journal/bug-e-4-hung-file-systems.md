@@ -36,6 +36,9 @@ With these threads and the release's larger program, a worker of 64 MiB reached 
 
 **Limits.** Writes to a hung disk can hold the memory for transfers until `io_timeout`. Limiting them as the reads are limited
 was rejected on paper: the payload of a waiting write stays in its connection, and blocks the later requests of that peer.
+Failing the writes above a limit instead needs a stall to tell a hung disk from a slow one. That takes 5 s, by which time they
+have the memory, and it would fail an upload with one copy that survives such a pause today. During a sort, a few writes can
+take the whole reserve of 4 MiB. A real fix grants memory for each disk before the sender transmits, which changes the protocol.
 Emulation files are read without a deadline. An absolute glob with a wildcard above the roots lists those directories without a deadline.
 
 **Tests.** `test_hung_file_systems.py` freezes ext4 and XFS images and pauses a FUSE daemon. `CallQueueTest` and

@@ -190,7 +190,14 @@ def mount_small_disk():
         yield lambda directory, size_bytes: teardown.enter_context(mount_tmpfs(directory, size_bytes))
 
 
-def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_small_disk, cluster, tmp_path):
+@pytest.fixture
+def map_file(mount_small_disk):
+    """create_mapped_file, whose mappings are closed before the unmounting, also if the test fails."""
+    with ExitStack() as teardown:
+        yield lambda *arguments: teardown.enter_context(create_mapped_file(*arguments))
+
+
+def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_small_disk, map_file, cluster, tmp_path):
     """The sample sees only low keys. The files then get their keys back, so one worker receives nearly all records."""
     disk_bytes = 26_000_000
     for index in range(WORKER_COUNT):
@@ -206,7 +213,7 @@ def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_smal
     # A file that is larger than its tmpfs has no block checksums, which would show the change.
     trailer_size = 2**50
     mappings = [
-        create_mapped_file(tmp_path / f"import-{index}" / "part", part.tobytes(), trailer_size)
+        map_file(tmp_path / f"import-{index}" / "part", part.tobytes(), trailer_size)
         for index, part in enumerate(numpy.split(split_records(records), WORKER_COUNT))
     ]
     cluster.run("import", "input", "--glob", "part", "--trailer-bytes", trailer_size)

@@ -52,6 +52,20 @@ def test_parity_is_encoded_again_after_losses(start_small_cluster, loss_count):
     finish_sort(cluster, "history")
 
 
+def test_sort_stays_admitted_through_a_loss_and_a_failover_during_its_sample(start_small_cluster):
+    cluster = start_small_cluster(8)
+    cluster.run("generate", "history", "--records", 1_500_000, "--parity")
+    set_free_space(cluster, 1.03 * get_reserved_bytes(cluster, "history", "history", "--replace"))
+    cluster.throttle_workers("1kB/s")
+    cluster.run("sort", "history", "history", "--replace", "--job-id", JOB_ID, "--detach")
+    cluster.wait_for_status(JOB_ID, lambda status: status["phase"] == "sample", "the sort samples")
+    cluster.kill("coordinator", 0)
+    cluster.kill("worker", 6)
+    cluster.throttle_workers("1GB/s")
+    cluster.start_process("coordinator", 0)
+    assert "coordinator_failover" in finish_sort(cluster, "history")
+
+
 def test_one_survivor_takes_a_whole_prescribed_partition(start_small_cluster):
     cluster = start_small_cluster(8)
     cluster.run("generate", "accounts", "--records", 100_000, "--seed", 5)

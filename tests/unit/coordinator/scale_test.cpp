@@ -15,6 +15,9 @@ namespace {
 constexpr std::uint32_t kWorkerCount = 1000;
 constexpr int kScaleDiskCount = 4;
 
+// The submission, the admission, the ranges, the end of the round and the publication.
+constexpr std::size_t kSortCommitCount = 5;
+
 struct ScaleCase {
   std::uint64_t record_count;
   std::uint64_t stripe_record_count;
@@ -266,7 +269,7 @@ TEST_P(ScaleTest, MessagesAreLinearAndReplicasEven) {
   EXPECT_EQ(status.nodes_size(), kWorkerCount);
   EXPECT_LE(message_count_, 6 * kWorkerCount);
   EXPECT_LE(max_message_bytes_, 128 * kKiB);
-  EXPECT_LE(commit_count_, 4);
+  EXPECT_EQ(commit_count_, kSortCommitCount);
   for (const auto& [key, value] : entries_) {
     if (key.starts_with("dataset/")) fmt::print("manifest_bytes={}\n", value.size());
   }
@@ -302,7 +305,7 @@ TEST_P(ParityScaleTest, ParityAddsOneTaskPerWorkerAndABoundedManifest) {
   EXPECT_FALSE(status.counters().contains("parity_encoded"));
   EXPECT_LE(message_count_, 8 * kWorkerCount);
   EXPECT_LE(max_message_bytes_, 128 * kKiB);
-  EXPECT_LE(commit_count_, 4);
+  EXPECT_EQ(commit_count_, kSortCommitCount);
   EXPECT_EQ(coordinator_->list_datasets().datasets(1).tolerated_loss_count(), 2);
   const pb::Manifest manifest = coordinator_->get_manifest("output");
   fmt::print("manifest_bytes={} unit_record_count={}\n", manifest.ByteSizeLong(),

@@ -39,7 +39,7 @@ SortJob::SortJob(const pb::SortRequest& request, ResumableJobContext& context, p
       parameters_(resolve_parameters(request, context, progress)),
       progress_(std::move(progress)),
       was_resumed_(progress_.round_count() > 1),
-      is_admitted_(progress_.round_count() > 0) {}
+      is_admitted_(progress_.is_admitted() || progress_.round_count() > 0) {}
 
 void SortJob::start() {
   if (parameters_.shape.record_count == 0) {
@@ -238,6 +238,9 @@ void SortJob::start_round() {
                                                                  context_.get_job_id(), admission.requirement)
                                                            : admission.requirement);
   if (progress_.round_count() == 0) {
+    // A new leader must know of the admission although the sample is incomplete.
+    progress_.set_is_admitted(true);
+    context_.commit_progress(progress_);
     uneven_input_ = describe_uneven_input(parameters_, context_.get_workers());
     if (!uneven_input_.empty()) context_.add_event("uneven_input", uneven_input_);
   } else {
