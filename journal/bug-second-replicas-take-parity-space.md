@@ -19,11 +19,20 @@ lists its complete files on the workers, and deletes the second replica of those
 An import learns its size after its start, so it returns to the queue once. `DatasetCommand.discard` was of no use, because it
 aborts the dataset's open writes.
 
-**Cost.** Concurrent puts reach the limit sooner. One whose parity cannot fit fails up to `read_lease_ttl` later. A put that has
+**Third fix.** A tester of that fix, which is a model, made puts give up their second replicas for a stream of one record, and for
+a job that was refused all the same. A stream no longer adds a margin for a put that has a reservation, and a job asks only if the
+release could end its shortage. The tests are `test_stream_of_one_record_leaves_the_second_replicas` and the one after it.
+
+The same tester damaged the first replicas before a release, which then deleted the intact ones. The holder now opens each first
+replica, and reads them for up to 10 s. A file whose check fails keeps both (`test_release_keeps_the_intact_replica`).
+
+**Cost.** A release takes up to 10 s longer. Concurrent puts reach the limit sooner. One whose parity cannot fit fails up to `read_lease_ttl` later. A put that has
 given up its second replicas fails if it loses finished files, as on 0.4.1.
 
 **Open.** A put keeps its second replicas once its encoding has begun, which may be reading them, and those of the files that
 an earlier leader has allocated. Beyond the sixth, finished files have one copy: no redundancy exists without space for it.
+A corrupt first replica that the 10 s do not reach still fails the put, as it does on 0.4.1. Reading a sixth of the disks would take
+far longer than a job waits for the space. That test has an expected failure for it.
 
 **Tests.** The first five in `test_parity_ingest_faults.py` fail without the fixes.
 `test_put_on_small_disks_survives_the_loss_of_finished_files` and `test_new_leader_releases_second_replicas` are expected failures.

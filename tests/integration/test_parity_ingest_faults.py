@@ -1,11 +1,13 @@
 """put and generate with parity, on disks with little space and with a worker that is cut off from its peers."""
 
+import os
 from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
 
 from harness.network import Network
+from harness.program import EXIT_REFUSED
 from harness.puts import start_parity_put, start_stream_put
 from harness.records import assert_same_records, make_records
 from harness.small_disks import resize_disk, use_small_disks
@@ -120,6 +122,64 @@ def test_put_encodes_before_an_earlier_job_that_waits_for_its_second_replicas(
         log = Path(cluster.get_process("coordinator", 0)["log"]).read_text()
         assert log.index('"job_succeeded","job_id":"put"') < log.index(f'"job_{expected_state}","job_id":"earlier"')
         assert_same_records(cluster.get_bytes("input"), RECORDS * 4)
+
+
+def test_stream_of_one_record_leaves_the_second_replicas(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=5, disks=1, failure_timeout="3s", disk_bandwidth="500MB/s")
+    (tmp_path / "records").write_bytes(RECORDS * 7)
+    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+        cluster.throttle(4, 0, "500kB/s")
+        client = cluster.spawn("put", "input", tmp_path / "records", "--parity", "--job-id", "upload")
+        wait_until(lambda: sum_available_bytes(cluster) < 410_000_000, "most files are written")
+        cluster.run("put", "small", "-", stdin_bytes=make_records(1))
+        cluster.throttle(4, 0, "500MB/s")
+        client.wait()
+        assert "second_replicas_released" not in cluster.run_json("status", "upload").get("counters", {})
+
+
+def test_job_that_does_not_fit_without_the_second_replicas_leaves_them(start_cluster):
+    cluster = start_cluster(nodes=5, disks=1, failure_timeout="3s")
+    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+        cluster.run("generate", "old", "--records", 1_000_000)
+        client = start_stream_put(cluster, "input", "upload", "--parity")
+        client.process.stdin.write(RECORDS * 2)
+        wait_until(lambda: sum_available_bytes(cluster) < 275_000_000, "most files are written")
+        cluster.run("generate", "oversized", "--records", 2_250_000, expected_exit_code=EXIT_REFUSED)
+        cluster.kill_workers_and_wait(1)
+        client.wait()
+        assert "second_replicas_released" not in cluster.run_json("status", "upload").get("counters", {})
+        assert_same_records(cluster.get_bytes("input"), RECORDS * 2)
+
+
+@pytest.mark.parametrize("fault", [
+    "corrupt", "truncate", "delete",
+    pytest.param("corrupt_slow_disk", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="the release reads the first replicas for at most 10 s")),
+])
+def test_release_keeps_the_intact_replica(start_cluster, fault):
+    cluster = start_cluster(nodes=5, disks=1, disk_bandwidth="500MB/s")
+    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+        stream = start_stream_put(cluster, "stream", "stream", "--parity")
+        stream.process.stdin.write(RECORDS * 6)
+        wait_until(lambda: sum_available_bytes(cluster) < 390_000_000, "the second replicas have taken the space")
+        for path in list(cluster.directory.glob("worker-1/disk-0/data/*/*.dat")):
+            with path.open("r+b") as file:
+                file.seek(-100, os.SEEK_END)
+                file.truncate() if fault == "truncate" else file.write(b"x" * 10)
+            if fault == "delete":
+                path.unlink()
+        intact_paths = list(cluster.directory.glob("worker-[0234]/disk-0/data/*/*.dat"))
+        if fault == "corrupt_slow_disk":
+            cluster.throttle(1, 0, "20kB/s")
+        cluster.run("generate", "later", "--records", 3_900_000, "--replicas", 1, "--job-id", "later", "--detach")
+        wait_until(lambda: not all(path.exists() for path in intact_paths), "a second replica is deleted")
+        cluster.throttle(1, 0, "500MB/s")
+        cluster.run("cancel", "later", expected_exit_code=None)
+        cluster.run("rm", "later", expected_exit_code=None)
+        wait_until(lambda: sum_available_bytes(cluster) > 380_000_000, "the parity has room")
+        stream.wait()
+        assert "second_replicas_released" in cluster.run_json("status", "stream")["counters"]
+        assert_same_records(cluster.get_bytes("stream"), RECORDS * 6)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the allocations of a put do not survive a failover")

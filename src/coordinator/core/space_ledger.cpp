@@ -34,10 +34,14 @@ struct FileSystemDemand {
     return demand.get_disk().available_bytes() - std::min(demand.get_disk().available_bytes(), reserved_bytes);
   }
 
-  double get_space_factor() const {
+  std::uint64_t get_min_available_bytes() const {
     std::uint64_t available_bytes = UINT64_MAX;
     for (const DiskDemand& demand : disks) available_bytes = std::min(available_bytes, get_available_bytes(demand));
-    return static_cast<double>(available_bytes) / static_cast<double>(required_bytes);
+    return available_bytes;
+  }
+
+  double get_space_factor() const {
+    return static_cast<double>(get_min_available_bytes()) / static_cast<double>(required_bytes);
   }
 };
 
@@ -170,6 +174,17 @@ double SpaceLedger::get_space_factor(const std::string& job_id, const SpaceRequi
     factor = std::min(factor, file_system.get_space_factor());
   }
   return factor;
+}
+
+std::uint64_t SpaceLedger::get_min_shortage_bytes(const std::string& job_id,
+                                                  const SpaceRequirement& requirement) const {
+  std::uint64_t required_bytes = 0;
+  std::uint64_t available_bytes = 0;
+  for (const auto& [key, file_system] : group_demands(workers_, reservations_, job_id, requirement)) {
+    required_bytes += file_system.required_bytes;
+    available_bytes += file_system.get_min_available_bytes();
+  }
+  return required_bytes - std::min(required_bytes, available_bytes);
 }
 
 SpaceRequirement SpaceLedger::limit_to_available_space(const std::string& job_id, SpaceRequirement requirement) const {

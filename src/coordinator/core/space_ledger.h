@@ -47,6 +47,9 @@ class SpaceLedger {
   // Returns the largest factor by which `requirement` could be multiplied and still fit; infinite if it is empty.
   double get_space_factor(const std::string& job_id, const SpaceRequirement& requirement) const;
 
+  // Returns the bytes that `requirement` would still lack if it were spread ideally over its file systems.
+  std::uint64_t get_min_shortage_bytes(const std::string& job_id, const SpaceRequirement& requirement) const;
+
   // Returns `requirement`, lowered on each file system to what fits there.
   SpaceRequirement limit_to_available_space(const std::string& job_id, SpaceRequirement requirement) const;
 

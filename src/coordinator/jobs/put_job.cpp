@@ -30,7 +30,8 @@ constexpr int kMaxAllocatedFileCount = 4096;
 constexpr std::uint32_t kParityUploadReplicaCount = 2;
 constexpr std::uint64_t kFreeBytesPerDuplicatedByte = 6;
 // A stream has no reservation, so it asks for the space of the second replicas before it needs that. Half of
-// this is for both replicas of the files that no heartbeat has reported yet.
+// this is for both replicas of the files that no heartbeat has reported yet. For a put of a file, its reservation is
+// that margin.
 constexpr std::uint64_t kMinFreeBytesPerDuplicatedByte = 4;
 // Short units and uneven groups take more parity than the estimate.
 constexpr double kParitySpaceMargin = 1.5;
@@ -252,8 +253,9 @@ class PutJob final : public Job {
   void request_stream_space(std::uint64_t byte_count) {
     // The deletions have raised the available bytes, so the written files would count as unwritten.
     if (release_request_seconds_ && !std::exchange(has_waited_for_release_, true)) unwritten_space_ = {};
+    const std::uint64_t unreserved_bytes = usage_->byte_count - usage_->reserved_byte_count;
     if (usage_->byte_count == 0 || has_room(unwritten_space_.sum_bytes(context_.get_workers()) + byte_count +
-                                            kMinFreeBytesPerDuplicatedByte * usage_->byte_count)) {
+                                            kMinFreeBytesPerDuplicatedByte * unreserved_bytes)) {
       return;
     }
     usage_->request_release(context_.get_seconds());
@@ -466,7 +468,7 @@ class PutJob final : public Job {
   pb::Manifest uploaded_;
   // Whether the next files of a put with parity get a second replica.
   bool is_duplicating_ = false;
-  SecondReplicas second_replicas_{context_};
+  SecondReplicas second_replicas_{context_, /*has_reservation=*/request_.expected_bytes() > 0};
   const std::shared_ptr<SecondReplicaUsage> usage_ = context_.get_space_ledger().get_second_replica_usage();
   // When the stream first asked for the space of second replicas.
   std::optional<double> release_request_seconds_;

@@ -11,6 +11,7 @@ constexpr double kUploadListingIntervalSeconds = 1;
 
 void SecondReplicas::set_byte_count(std::uint64_t byte_count) {
   if (byte_count_ == 0) request_count_ = usage_->request_count;
+  if (has_reservation_) usage_->reserved_byte_count = usage_->reserved_byte_count - byte_count_ + byte_count;
   usage_->byte_count = usage_->byte_count - std::exchange(byte_count_, byte_count) + byte_count;
 }
 
@@ -52,10 +53,19 @@ void SecondReplicas::handle_listings(const TaskOutcomes& outcomes) {
   std::map<std::uint64_t, int> replica_counts;
   TaskSpecs specs;
   for (const auto& [worker, outcome] : outcomes) {
+    for (const pb::FileResult& result : outcome.report.dataset_result().files()) {
+      if (!result.failure().empty()) files_.erase(result.file_id());
+    }
+  }
+  for (const auto& [worker, outcome] : outcomes) {
     // The second replica may be the only one left.
     if (!context_.get_workers().at(worker).is_live) continue;
     for (const pb::FileResult& result : outcome.report.dataset_result().files()) {
       if (!files_.contains(result.file_id()) || ++replica_counts[result.file_id()] < 2) continue;
+      if (checked_file_ids_.insert(result.file_id()).second) {
+        get_task(specs, files_.at(result.file_id()).replicas(0).worker()).add_checked_file_ids(result.file_id());
+        continue;
+      }
       const pb::DataFile file = std::move(files_.extract(result.file_id()).mapped());
       kept_replicas_[file.id()] = file.replicas(0);
       get_task(specs, file.replicas(1).worker()).add_file_ids(file.id());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "coordinator/tasks/task_group.h"
 
@@ -10,8 +11,10 @@ namespace pipesort::coordinator {
 // needs their space. Destruction releases its tasks.
 class SecondReplicas {
  public:
-  explicit SecondReplicas(JobContext& context)
-      : context_(context), tasks_(context, TaskGroup::Release::kAtOnce, TaskGroup::PermanentFailure::kReport) {}
+  SecondReplicas(JobContext& context, bool has_reservation)
+      : context_(context),
+        has_reservation_(has_reservation),
+        tasks_(context, TaskGroup::Release::kAtOnce, TaskGroup::PermanentFailure::kReport) {}
   ~SecondReplicas() { set_byte_count(0); }
 
   // This put's part of SecondReplicaUsage::byte_count.
@@ -22,7 +25,8 @@ class SecondReplicas {
 
   // If it is true, further files must have one replica.
   bool is_releasing() const { return is_releasing_; }
-  // After a request for their space, deletes the second replica of each file that has two complete ones.
+  // After a request for their space, deletes the second replica of each file that has two complete ones,
+  // unless a check finds the first one damaged.
   void handle_tick();
   // Ends the deletions, and takes the replicas that may have been deleted out of `manifest`.
   void finish(pb::Manifest& manifest);
@@ -34,10 +38,13 @@ class SecondReplicas {
   pb::DiscardTask& get_task(TaskSpecs& specs, const std::string& worker) const;
 
   JobContext& context_;
+  const bool has_reservation_;
   const std::shared_ptr<SecondReplicaUsage> usage_ = context_.get_space_ledger().get_second_replica_usage();
   TaskGroup tasks_;
   // By file ID: the files that have, or may get, both replicas.
   std::map<std::uint64_t, pb::DataFile> files_;
+  // The files whose first replica a task has been told to read.
+  std::set<std::uint64_t> checked_file_ids_;
   // By file ID: the first replica of each file that has lost its second.
   std::map<std::uint64_t, pb::Replica> kept_replicas_;
   std::uint64_t byte_count_ = 0;
@@ -47,7 +54,7 @@ class SecondReplicas {
   double next_listing_seconds_ = 0;
   bool is_releasing_ = false;
   bool has_running_tasks_ = false;
-  // The running tasks are the first ones, or delete files.
+  // The running tasks are the first ones, or check or delete files.
   bool is_space_expected_ = false;
   bool is_finished_ = false;
 };

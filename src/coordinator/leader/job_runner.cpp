@@ -481,8 +481,11 @@ void JobRunner::reserve_space(const SpaceRequirement& requirement) {
   fits_alone_ = SpaceLedger(get_workers()).get_space_factor(get_job_id(), requirement) >= 1;
   exceeds_capacity_ = exceeds_disk_capacity(get_workers(), requirement);
   required_space_ = requirement;
-  if (!exceeds_capacity_ && cluster_.space.get_space_factor(get_job_id(), requirement) < 1)
-    cluster_.space.get_second_replica_usage()->request_release(get_seconds());
+  const std::shared_ptr<SecondReplicaUsage> usage = cluster_.space.get_second_replica_usage();
+  if (!exceeds_capacity_ && cluster_.space.get_space_factor(get_job_id(), requirement) < 1 &&
+      cluster_.space.get_min_shortage_bytes(get_job_id(), requirement) <= usage->get_max_released_bytes()) {
+    usage->request_release(get_seconds());
+  }
   if (claimed_space_ != nullptr && fits_alone_) claimed_space_->check_space(get_job_id(), requirement);
   if (!get_request().has_sort()) return cluster_.space.reserve_space(get_job_id(), requirement);
   // A sort keeps the space for further losses, which only its admission requires.
