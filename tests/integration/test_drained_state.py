@@ -49,6 +49,27 @@ def test_retirement_waits_for_an_unfinished_put(start_cluster, has_failover):
     assert_same_records(cluster.get_bytes("data"), RECORDS * 5)
 
 
+def test_retirement_waits_for_a_repair_that_writes_to_the_worker(start_cluster):
+    cluster = start_cluster(nodes=6, disks=1, failure_timeout="3s")
+    set_repair_delay(cluster, "1h")
+    cluster.run("nodes", "drain", "worker-5")
+    cluster.put_bytes("data", RECORDS, "--parity")
+    cluster.run("nodes", "undrain", "worker-5")
+    cluster.kill_workers_and_wait(0)
+    cluster.throttle_workers("20kB/s", range(1, 5))
+    cluster.run("repair", "--job-id", "repair", "--detach")
+    wait_for_phase(cluster, "repair", "replicate")
+    cluster.run("nodes", "drain", "worker-5")
+    node = cluster.list_nodes()["worker-5"]
+    assert (node["state"], node["remaining_jobs"]) == ("draining", ["repair"])
+    retirement = cluster.spawn("nodes", "retire", "worker-5", "--quiet")
+    cluster.throttle_workers("1GB/s", range(1, 5))
+    retirement.wait()
+    assert list_data_files(cluster, 5) == []
+    cluster.run("wait", "repair")
+    assert list_data_files(cluster, 5) == []
+
+
 def test_retirement_does_not_wait_for_a_later_put(cluster):
     cluster.run("nodes", "drain", "worker-0")
     put = cluster.spawn("put", "data", "-", "--record-format", "binary")

@@ -16,7 +16,7 @@ void DrainMonitor::handle_tick() {
     return !workers.contains(entry.first) || !workers.at(entry.first).is_draining;
   });
   for (const auto& [name, worker] : workers) {
-    if (worker.is_draining && !earlier_job_ids_.contains(name)) earlier_job_ids_[name] = list_writing_jobs();
+    if (worker.is_draining) earlier_job_ids_.insert_or_assign(name, list_remaining_jobs(name));
     if (has_current_listing(name)) cluster_.exports.set_remaining_exports(name, list_remaining_exports(name));
     const bool has_no_exports = worker.is_draining && has_current_listing(name) && list_remaining_exports(name).empty();
     if (has_no_exports) cluster_.exports.get_holders().stage_worker_release(name);
@@ -37,8 +37,21 @@ std::set<std::string> DrainMonitor::list_writing_jobs() const {
     const pb::JobStatus& status = job->get_record().status();
     const bool has_started =
         job->is_running() || status.phase() != "queued" || status.phases().size() > status.phases().count("queued");
-    if (has_started && !job->is_finished() && job->get_output_dataset_id() != 0) job_ids.insert(job_id);
+    const bool writes_output = has_started && !job->is_finished() && job->get_output_dataset_id() != 0;
+    // Other workers may write a repair's files to a worker that has no task. Each step lists its files when it ends.
+    const bool writes_repaired_files =
+        job->is_running() && job->get_request().has_repair() && status.phase() != "check";
+    if (writes_output || writes_repaired_files) job_ids.insert(job_id);
   }
+  return job_ids;
+}
+
+std::set<std::string> DrainMonitor::list_remaining_jobs(const std::string& worker) const {
+  const auto earlier = earlier_job_ids_.find(worker);
+  if (earlier == earlier_job_ids_.end()) return list_writing_jobs();
+  if (earlier->second.empty()) return {};
+  std::set<std::string> job_ids = list_writing_jobs();
+  std::erase_if(job_ids, [&](const std::string& job_id) { return !earlier->second.contains(job_id); });
   return job_ids;
 }
 
@@ -96,10 +109,7 @@ void DrainMonitor::fill_node_status(const WorkerInfo& worker, pb::NodeStatus& st
     status.add_remaining_datasets(name);
   for (const std::string& name : cluster_.datasets.list_dependent_datasets(worker.name))
     status.add_dependent_datasets(name);
-  const auto earlier = earlier_job_ids_.find(worker.name);
-  for (const std::string& job_id : list_writing_jobs()) {
-    if (earlier == earlier_job_ids_.end() || earlier->second.contains(job_id)) status.add_remaining_jobs(job_id);
-  }
+  for (const std::string& job_id : list_remaining_jobs(worker.name)) status.add_remaining_jobs(job_id);
   const std::set<std::string> exports = list_remaining_exports(worker.name);
   // A listing that is under way may show that an export is shared.
   const bool is_listing =

@@ -36,8 +36,10 @@ class DrainMonitor {
     std::set<std::string> skip_reasons;
   };
 
-  // Returns the unfinished jobs that have begun to write a dataset.
+  // Returns the unfinished jobs that have begun to write a dataset, and the repairs in a step that writes files.
   std::set<std::string> list_writing_jobs() const;
+  // Returns those that have been writing ever since this leader first saw the worker draining.
+  std::set<std::string> list_remaining_jobs(const std::string& worker) const;
   void request_listing(const std::string& worker);
   bool has_current_listing(const std::string& worker) const;
   // Leaves out the directories that a worker which stays has listed too, because they are on shared storage. What could
@@ -46,7 +48,7 @@ class DrainMonitor {
 
   ClusterState& cluster_;
   const JobQueue& queue_;
-  // By draining worker: list_writing_jobs() when this leader first saw it draining. Later jobs avoid the worker.
+  // By draining worker: list_remaining_jobs() at the latest tick. Later jobs and repair steps avoid the worker.
   std::map<std::string, std::set<std::string>> earlier_job_ids_;
   std::map<std::string, Listing> listings_;
 };

@@ -61,7 +61,7 @@ void ImportMonitor::start_check_if_due(const WorkerInfo& worker, WorkerCheck& ch
   check.known_bad_count = worker.bad_file_ids.size();
   check.has_failure = false;
   check.replica_index = 0;
-  for (const DatasetPin& dataset : cluster_.datasets.list_named()) {
+  for (const DatasetPin& dataset : cluster_.datasets.list_all()) {
     // Only an import lacks a checksum.
     if (!dataset->get_header().has_checksum()) check.pending_dataset_ids.push_back(dataset->get_id());
   }

@@ -7,53 +7,65 @@
 namespace pipesort::storage {
 namespace {
 
+// For each direction.
 constexpr int kMaxFailedBlockReadCount = 2;
 
+// Reads the blocks in ascending order, and after kMaxFailedBlockReadCount failures in descending order. It thus finds
+// both ends of a contiguous unreadable range of any size.
 class BlockScan : public std::enable_shared_from_this<BlockScan> {
  public:
-  explicit BlockScan(BadSectorSearch search) : search_(std::move(search)), offset_(search_.request.offset) {}
+  explicit BlockScan(BadSectorSearch search)
+      : search_(std::move(search)), start_(search_.request.offset), end_(search_.end_offset) {}
 
   void read_next_block() {
-    while (offset_ < search_.end_offset && is_range_damaged(search_.known_damage, offset_, get_block_end()))
-      add_bad_range(get_block_end());
-    if (offset_ == search_.end_offset) return report_ranges();
-    const auto buffer = std::make_shared<Buffer>(allocate_heap_buffer(kChecksumBlockSize));
-    io::DiskRequest request = search_.request;
-    request.offset = offset_;
-    request.spans = {{buffer->data(), round_up(get_block_end() - offset_, kIoAlignment)}};
-    request.memory_owner = buffer;
-    search_.disk->submit(std::move(request), std::bind_front(&BlockScan::handle_result, shared_from_this()));
+    while (start_ < end_) {
+      const auto [start, end] = take_next_block();
+      if (!is_range_damaged(search_.known_damage, start, end)) return read_block(start, end);
+      add_bad_range(start, end);
+    }
+    if (bad_ranges_.empty()) add_bad_range(search_.request.offset, search_.end_offset);
+    search_.on_done(std::move(bad_ranges_));
   }
 
  private:
-  std::uint64_t get_block_end() const { return std::min(offset_ + kChecksumBlockSize, search_.end_offset); }
+  std::pair<std::uint64_t, std::uint64_t> take_next_block() {
+    if (failed_read_count_ < kMaxFailedBlockReadCount) {
+      const std::uint64_t end = std::min(start_ + kChecksumBlockSize, end_);
+      return {std::exchange(start_, end), end};
+    }
+    const std::uint64_t start = start_ + round_down(end_ - start_ - 1, kChecksumBlockSize);
+    return {start, std::exchange(end_, start)};
+  }
 
-  void add_bad_range(std::uint64_t end) {
+  void read_block(std::uint64_t start, std::uint64_t end) {
+    const auto buffer = std::make_shared<Buffer>(allocate_heap_buffer(kChecksumBlockSize));
+    io::DiskRequest request = search_.request;
+    request.offset = start;
+    request.spans = {{buffer->data(), round_up(end - start, kIoAlignment)}};
+    request.memory_owner = buffer;
+    search_.disk->submit(std::move(request),
+                         std::bind_front(&BlockScan::handle_result, shared_from_this(), start, end));
+  }
+
+  void add_bad_range(std::uint64_t start, std::uint64_t end) {
     pb::ByteRange& range = bad_ranges_.emplace_back();
-    range.set_start(std::exchange(offset_, end));
+    range.set_start(start);
     range.set_end(end);
   }
 
-  void handle_result(const io::DiskResult& result) {
+  void handle_result(std::uint64_t start, std::uint64_t end, const io::DiskResult& result) {
     if (result.error) {
-      const bool may_continue = has_bad_sector(result) && ++failed_read_count_ < kMaxFailedBlockReadCount;
-      add_bad_range(may_continue ? get_block_end() : search_.end_offset);
-    } else {
-      offset_ = get_block_end();
+      add_bad_range(start, end);
+      const bool may_continue = has_bad_sector(result) && ++failed_read_count_ < 2 * kMaxFailedBlockReadCount;
+      if (!may_continue && start_ < end_) add_bad_range(std::exchange(start_, end_), end_);
     }
     read_next_block();
   }
 
-  void report_ranges() {
-    if (bad_ranges_.empty()) {
-      offset_ = search_.request.offset;
-      add_bad_range(search_.end_offset);
-    }
-    search_.on_done(std::move(bad_ranges_));
-  }
-
   const BadSectorSearch search_;
-  std::uint64_t offset_;
+  // The bytes that have not been checked yet.
+  std::uint64_t start_;
+  std::uint64_t end_;
   int failed_read_count_ = 0;
   std::vector<pb::ByteRange> bad_ranges_;
 };
