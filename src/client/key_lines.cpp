@@ -12,6 +12,7 @@ namespace pipesort::client {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr std::string_view kDigits = "0123456789";
 
 std::string convert_utf16(std::string_view bytes) {
   constexpr std::size_t kMaxBytesPerUnit = 3;
@@ -60,6 +61,38 @@ bool has_invisible_character(std::string_view line) {
   return line.find('\xA0') != std::string_view::npos && replace_invalid_utf8(line) != line;
 }
 
+bool has_control_character(std::string_view line) {
+  return std::ranges::any_of(line, [](unsigned char byte) { return byte < ' ' && byte != '\t'; });
+}
+
+std::string_view trim_characters(std::string_view text, std::string_view characters) {
+  text.remove_prefix(std::min(text.find_first_not_of(characters), text.size()));
+  return text.substr(0, text.find_last_not_of(characters) + 1);
+}
+
+bool consists_of(std::string_view text, std::string_view characters) {
+  return !text.empty() && text.find_first_not_of(characters) == std::string_view::npos;
+}
+
+// Without a fraction, a negative exponent is more likely a part of an identifier.
+bool is_scientific_notation(std::string_view value) {
+  const std::size_t offset = value.find_first_of("Ee");
+  if (offset == std::string_view::npos || offset + 2 >= value.size()) return false;
+  const std::string_view mantissa = value.substr(0, offset);
+  const bool has_fraction = mantissa.find_first_of(".,") != std::string_view::npos;
+  return consists_of(mantissa, "-0123456789.,") && consists_of(value.substr(offset + 2), kDigits) &&
+         (value[offset + 1] == '+' || (value[offset + 1] == '-' && has_fraction));
+}
+
+// Returns nothing unless `value` is a whole number, such as 1,200.00.
+std::optional<std::string> extract_digits(std::string_view value) {
+  const std::size_t point_offset = value.find('.');
+  if (point_offset != std::string_view::npos && !consists_of(value.substr(point_offset + 1), "0")) return std::nullopt;
+  std::string digits(value.substr(0, point_offset));
+  std::erase(digits, ',');
+  return consists_of(digits, kDigits) ? std::optional(digits) : std::nullopt;
+}
+
 }  // namespace
 
 std::vector<KeyLine> split_key_lines(std::string_view bytes) {
@@ -87,10 +120,62 @@ std::optional<std::string_view> find_stray_characters(std::string_view line, int
   if (line.ends_with(',') || line.ends_with(';') || line.ends_with('\t')) return "a trailing column separator";
   if (field_count > 1 && tab_count == 0 && has_column_separator(line)) return "a comma or semicolon in place of a tab";
   if (has_invisible_character(line)) return "an invisible character";
-  if (std::ranges::any_of(line, [](unsigned char byte) { return byte < ' ' && byte != '\t'; })) {
-    return "a control character, as from UTF-16 without a byte order mark";
-  }
+  if (has_control_character(line)) return "a control character, as from UTF-16 without a byte order mark";
   return std::nullopt;
+}
+
+std::vector<std::string> list_first_values(std::string_view line, int field_count) {
+  if (std::ranges::count(line, '\t') >= field_count || line.find('"') != std::string_view::npos ||
+      has_invisible_character(line) || has_control_character(line)) {
+    return {};
+  }
+  const bool is_tab_separated = line.find('\t') != std::string_view::npos;
+  const std::string_view column = line.substr(0, line.find('\t'));
+  std::vector<std::string> values;
+  for (std::size_t end = 0; end <= column.size(); ++end) {
+    if (end < column.size() && (is_tab_separated || (column[end] != ',' && column[end] != ';'))) continue;
+    const std::string_view value = column.substr(0, end);
+    if (trim_characters(value, "'").empty()) return {};
+    // A key may itself begin or end with an apostrophe.
+    for (const std::string_view candidate :
+         {value, value.substr(value.starts_with('\'') ? 1 : 0), trim_characters(value, "'")}) {
+      if (std::ranges::count(values, candidate) == 0) values.emplace_back(candidate);
+    }
+  }
+  return values;
+}
+
+std::vector<std::string> split_key_values(std::string_view line, std::size_t field_count) {
+  std::vector<std::string> values;
+  while (values.size() + 1 < field_count && line.find('\t') != std::string_view::npos) {
+    values.emplace_back(line.substr(0, line.find('\t')));
+    line.remove_prefix(values.back().size() + 1);
+  }
+  values.emplace_back(line);
+  return values;
+}
+
+bool has_scientific_notation(const std::vector<std::string>& values, std::span<const record::KeyField> fields) {
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    if (fields[index].is_text() && is_scientific_notation(trim_characters(values[index], " ',;"))) return true;
+  }
+  return false;
+}
+
+std::vector<std::vector<std::string>> list_original_spellings(const std::vector<std::string>& values,
+                                                              std::span<const record::KeyField> fields) {
+  std::vector<std::string> plain_values = values;
+  std::vector<std::string> padded_values = values;
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const std::optional<std::string> digits = extract_digits(values[index]);
+    if (!digits || !fields[index].is_text() || digits->size() > fields[index].length) continue;
+    plain_values[index] = *digits;
+    padded_values[index] = std::string(fields[index].length - digits->size(), '0') + *digits;
+  }
+  std::vector<std::vector<std::string>> spellings;
+  if (plain_values != values) spellings.push_back(plain_values);
+  if (padded_values != plain_values) spellings.push_back(padded_values);
+  return spellings;
 }
 
 }  // namespace pipesort::client

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "record/key_field.h"
 
 namespace pipesort::client {
 
@@ -19,5 +22,20 @@ std::vector<KeyLine> split_key_lines(std::string_view bytes);
 
 // Describes what suggests that `line` has more than a key, such as the quotes of a CSV file.
 std::optional<std::string_view> find_stray_characters(std::string_view line, int field_count);
+
+// For a line with stray characters, returns each value that its first key field can have without them. Returns none
+// unless they are only column separators and enclosing apostrophes.
+std::vector<std::string> list_first_values(std::string_view line, int field_count);
+
+// Returns the values of `line` for the first key fields. A tab in the last key field is part of its value.
+std::vector<std::string> split_key_values(std::string_view line, std::size_t field_count);
+
+// Returns whether the value of a text field looks like 4.1E+07, whose digits a spreadsheet has dropped.
+bool has_scientific_notation(const std::vector<std::string>& values, std::span<const record::KeyField> fields);
+
+// Returns what `values` were if a program has taken text fields for numbers, and so has added thousands separators or
+// ".0", or dropped leading zeros. The result does not include `values`.
+std::vector<std::vector<std::string>> list_original_spellings(const std::vector<std::string>& values,
+                                                              std::span<const record::KeyField> fields);
 
 }  // namespace pipesort::client

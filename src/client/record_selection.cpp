@@ -13,23 +13,6 @@ constexpr std::size_t kSearchThreadCount = 64;
 // Further records are read again when they are written.
 constexpr std::size_t kMaxHeldBytes = 256 * kMiB;
 
-// Removes the text up to the first `separator` and that separator, and returns that text.
-std::string_view take_until(std::string_view& text, char separator) {
-  const std::string_view taken = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(taken.size() + 1, text.size()));
-  return taken;
-}
-
-// A tab in the last key field is part of its value.
-KeyQuery parse_key_line(std::string_view line, int field_count, bool is_hex) {
-  KeyQuery query{.is_hex = is_hex};
-  while (std::ssize(query.equal_values) + 1 < field_count && line.find('\t') != std::string_view::npos) {
-    query.equal_values.emplace_back(take_until(line, '\t'));
-  }
-  query.equal_values.emplace_back(line);
-  return query;
-}
-
 std::vector<KeyRange> resolve_ranges(const pb::DatasetHeader& header, const DownloadOptions& options,
                                      const std::vector<KeyLine>& lines) {
   if (!options.key_lines) return {KeyRange(header, options.query)};
@@ -39,7 +22,8 @@ std::vector<KeyRange> resolve_ranges(const pb::DatasetHeader& header, const Down
   std::vector<KeyRange> ranges;
   for (const auto& [line_number, line] : lines) {
     try {
-      ranges.emplace_back(header, parse_key_line(line, header.key_size(), options.query.is_hex));
+      ranges.emplace_back(
+          header, KeyQuery{.equal_values = split_key_values(line, header.key_size()), .is_hex = options.query.is_hex});
     } catch (const InvalidInputError& error) {
       throw InvalidInputError("--keys-from: line {}: {}", line_number, error.what());
     }
@@ -47,18 +31,61 @@ std::vector<KeyRange> resolve_ranges(const pb::DatasetHeader& header, const Down
   return ranges;
 }
 
-// A key without records is no error, unless the line is likely to have missed them by its spelling.
-void check_key_line(const KeyLine& line, int field_count, bool has_records) {
-  if (line.text.find_first_not_of(" \t") == std::string::npos) {
-    if (!has_records) return;
-    throw InvalidInputError(
-        "--keys-from: line {} has only blanks or tabs, and matches records with a blank key; remove it, or use --hex",
-        line.number);
-  }
-  const std::optional<std::string_view> description = find_stray_characters(line.text, field_count);
-  if (has_records || !description) return;
+// Returns whether any record has these values in its first key fields.
+using KeyProbe = std::function<bool(const std::vector<std::string>& values)>;
+
+bool is_blank_line(const KeyLine& line) { return line.text.find_first_not_of(" \t") == std::string::npos; }
+
+[[noreturn]] void refuse_unmatched_line(const KeyLine& line, std::string_view description) {
   throw InvalidInputError("--keys-from: line {} matches no record, and has {}; if that is part of the key, use --hex",
-                          line.number, *description);
+                          line.number, description);
+}
+
+void check_matched_line(const KeyLine& line) {
+  if (!is_blank_line(line)) return;
+  throw InvalidInputError(
+      "--keys-from: line {} has only blanks or tabs, and matches records with a blank key; remove it, or use --hex",
+      line.number);
+}
+
+// A key without records is no error, unless the line may have missed them by its spelling.
+void check_unmatched_line(const KeyLine& line, const std::vector<record::KeyField>& fields,
+                          const KeyProbe& has_records) {
+  if (is_blank_line(line)) return;
+  const int field_count = static_cast<int>(fields.size());
+  const std::vector<std::string> values = split_key_values(line.text, fields.size());
+  if (const std::optional<std::string_view> description = find_stray_characters(line.text, field_count)) {
+    const std::vector<std::string> first_values = list_first_values(line.text, field_count);
+    const auto may_have_records = [&](const std::string& value) {
+      return has_records({value}) || has_scientific_notation({value}, fields) ||
+             std::ranges::any_of(list_original_spellings({value}, fields), has_records);
+    };
+    if (first_values.empty() || std::ranges::any_of(first_values, may_have_records)) {
+      refuse_unmatched_line(line, *description);
+    }
+  }
+  if (has_scientific_notation(values, fields)) refuse_unmatched_line(line, "a number in scientific notation");
+  if (std::ranges::any_of(list_original_spellings(values, fields), has_records)) {
+    refuse_unmatched_line(line,
+                          "a number that the dataset has with leading zeros, or without separators or a fraction");
+  }
+}
+
+// If no line matches, the file may be a CSV file whose keys are in later columns.
+void check_unmatched_file(const std::vector<KeyLine>& lines, int field_count) {
+  for (const KeyLine& line : lines) {
+    if (line.text.find_first_of(",;") == std::string::npos) continue;
+    if (const auto description = find_stray_characters(line.text, field_count))
+      refuse_unmatched_line(line, *description);
+  }
+}
+
+std::optional<KeyRange> try_resolve_range(const pb::DatasetHeader& header, const std::vector<std::string>& values) {
+  try {
+    return KeyRange(header, {.equal_values = values});
+  } catch (const InvalidInputError&) {
+    return std::nullopt;
+  }
 }
 
 // Two ranges are disjoint, unless one key is a prefix or another spelling of the other.
@@ -84,16 +111,18 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const Dow
   }
   const std::vector<KeyLine> lines = options.key_lines ? split_key_lines(*options.key_lines) : std::vector<KeyLine>();
   const std::vector<KeyRange> ranges = resolve_ranges(manifest.header(), options, lines);
+  const std::vector<record::KeyField> fields = record::convert_key_fields(manifest.header().key());
   KeySearch search(manifest, fetch_records);
   std::vector<FoundRecords> selection;
   std::size_t held_bytes = 0;
   Mutex mutex;
-  const auto search_range = [&](const KeyRange& range, const std::stop_token& thread_stop) {
+  const auto search_range = [&](const KeyRange& range, bool is_probe, const std::stop_token& thread_stop) {
     bool has_records = false;
     for (int index = 0; index < manifest.partitions_size(); ++index) {
       if (options.partition_index && std::cmp_not_equal(index, *options.partition_index)) continue;
       FoundRecords found = search.find_records(range, index, thread_stop);
       if (found.range.record_count == 0) continue;
+      if (is_probe) return true;
       const MutexLock lock(mutex);
       held_bytes += found.content.size();
       selection.push_back(held_bytes <= kMaxHeldBytes ? std::move(found) : FoundRecords{found.range});
@@ -107,10 +136,17 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const Dow
   const auto search_position = [&](std::size_t position, const std::stop_token& thread_stop) {
     const std::size_t index = position % thread_count * distance + position / thread_count;
     if (index >= ranges.size()) return;
-    const bool has_records = search_range(ranges[index], thread_stop);
-    if (!lines.empty()) check_key_line(lines[index], manifest.header().key_size(), has_records);
+    const bool has_records = search_range(ranges[index], /*is_probe=*/false, thread_stop);
+    if (lines.empty()) return;
+    if (has_records) return check_matched_line(lines[index]);
+    if (options.query.is_hex) return;
+    check_unmatched_line(lines[index], fields, [&](const std::vector<std::string>& values) {
+      const std::optional<KeyRange> range = try_resolve_range(manifest.header(), values);
+      return range && search_range(*range, /*is_probe=*/true, thread_stop);
+    });
   };
   run_in_parallel(thread_count * distance, thread_count, search_position, stop);
+  if (selection.empty()) check_unmatched_file(lines, manifest.header().key_size());
   sort_and_remove_nested(selection);
   return selection;
 }

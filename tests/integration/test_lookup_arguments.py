@@ -107,15 +107,40 @@ def test_trailing_zero_of_an_integer_bound_counts(cluster):
     assert cluster.get_bytes("sorted", "--from", 33_554_450) == b""
 
 
-@pytest.mark.xfail(strict=True, reason="scientific notation counts as an absent text key")
 def test_unmatched_text_key_in_scientific_notation_is_refused(card_cluster):
     options = {"stdin_bytes": b"4.1E+07\n", "expected_exit_code": EXIT_INVALID_INPUT}
     card_cluster.run("get", "sorted", "-", "--keys-from", "-", **options)
 
 
-@pytest.mark.xfail(strict=True, reason="each unmatched line with a leading quote is refused")
 def test_absent_key_is_accepted_if_a_key_of_the_same_form_matches(cluster):
     create_sorted_dataset(cluster, [b"'s Jacob  "], "0:10")
     assert cluster.run("get", "sorted", "-", "--keys-from", "-", stdin_bytes=b"'s Jacob\n't Hooft\n").stdout == (
         b"'s Jacob  "
     )
+
+
+def test_respelled_number_is_refused_only_if_it_may_hide_records(cluster):
+    create_sorted_dataset(cluster, [b"00001234", b"4111    "], "0:8")
+    arguments = ["get", "sorted", "-", "--keys-from", "-"]
+    for line in (b"1234", b"1234.0", b"4111.00", b"4,111", b"4,1e+07", b"1.5E-07", b"'1234"):
+        error = cluster.run(*arguments, stdin_bytes=b"4111\n" + line, expected_exit_code=EXIT_INVALID_INPUT).stderr
+        assert "line 2" in error
+    assert cluster.run(*arguments, stdin_bytes=b"4111\n1235\n4112.0\n4111.5\n1E-05\nE+\n").stdout == b"4111    "
+
+
+def test_scientific_notation_is_valid_for_a_floating_point_field(cluster):
+    create_sorted_dataset(cluster, [struct.pack(">d", 1)], "0:8:float-be")
+    assert cluster.run("get", "sorted", "-", "--keys-from", "-", stdin_bytes=b"4.1E+07\n").stdout == b""
+
+
+def test_key_with_a_separator_is_refused_only_if_its_first_column_has_records(cluster):
+    records = b"'s Jacob  01O,P       01ROE         ROE,JANE  01"
+    cluster.put_bytes("input", records, "--record-size", 12)
+    cluster.run("sort", "input", "sorted", "--key", "0:10", "--key", "10:2")
+    arguments = ["get", "sorted", "-", "--keys-from", "-"]
+    keys = b"ROE\t\nROE,JANE\n's Jacob\nO,P\nDOE\t\nDOE,JOHN\n't Hooft\n"
+    assert cluster.run(*arguments, stdin_bytes=keys).stdout == records
+    for line in (b"ROE,JOHN", b"O,P;01", b"'ROE'\t01", b"''s Jacob", b",ROE"):
+        error = cluster.run(*arguments, stdin_bytes=keys + line, expected_exit_code=EXIT_INVALID_INPUT).stderr
+        assert "line 8" in error
+    assert "of a tab" in cluster.run(*arguments, stdin_bytes=b"7,ROE,01", expected_exit_code=EXIT_INVALID_INPUT).stderr
