@@ -58,16 +58,17 @@ std::uint64_t get_column_bit(std::size_t column, std::size_t record_size) {
   return std::uint64_t{1} << (column * 64 / record_size);
 }
 
-// A field with a zero byte in any terminated record of `head` may be binary, and contain `line_break` later.
+// A field with low-values or high-values in any terminated record of `head` may be binary, and contain `line_break`
+// later.
 std::uint64_t find_text_columns(std::string_view head, std::size_t record_size, char line_break) {
   constexpr std::size_t kMaxFieldSize = 8;
   std::uint64_t text_columns = InnerBreakRule::kAllColumns;
   for (; head.size() >= record_size; head.remove_prefix(record_size)) {
     if (head[record_size - 1] != line_break) continue;
-    for (std::size_t zero_column = 0; zero_column < record_size; ++zero_column) {
-      if (head[zero_column] != 0) continue;
-      const std::size_t end = std::min(zero_column + kMaxFieldSize, record_size);
-      for (std::size_t column = subtract_saturating(zero_column + 1, kMaxFieldSize); column < end; ++column) {
+    for (std::size_t binary_column = 0; binary_column < record_size; ++binary_column) {
+      if (head[binary_column] != 0 && head[binary_column] != '\xFF') continue;
+      const std::size_t end = std::min(binary_column + kMaxFieldSize, record_size);
+      for (std::size_t column = subtract_saturating(binary_column + 1, kMaxFieldSize); column < end; ++column) {
         text_columns &= ~get_column_bit(column, record_size);
       }
     }

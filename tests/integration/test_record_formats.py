@@ -198,10 +198,11 @@ def test_wrong_line_among_lines_with_low_values_is_refused(cluster, line, last_l
 @pytest.mark.parametrize("line, offset, size", [
     (ZERO_LINES[0], 10, 4),
     (LINES[0][:20] + struct.pack(">d", 2.0**30).replace(b"\xd0", b"A") + LINES[0][28:], 20, 8),
+    (ZERO_LINES[0][:54] + b"\xff" * 4 + ZERO_LINES[0][58:], 54, 4),
     (LINES[0][:96] + struct.pack(">I", 10), 96, 4),
     (encode_ebcdic(LINES[0]), 40, 8),
     (encode_ebcdic(LINES[0]), 99, 1),
-], ids=["zero", "partly-zero", "final-integer-10", "ebcdic", "final-ebcdic-byte"])
+], ids=["zero", "partly-zero", "high-values", "final-integer-10", "ebcdic", "final-ebcdic-byte"])
 def test_field_that_is_constant_at_first_may_have_any_bytes_later(cluster, line, offset, size):
     generator = random.Random(1)
     data = 200 * line + b"".join(line[:offset] + generator.randbytes(size) + line[offset + size:] for _ in range(5000))
