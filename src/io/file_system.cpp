@@ -113,7 +113,7 @@ int FileSystem::statvfs(const Path& path, struct statvfs& status) {
   return TEMP_FAILURE_RETRY(::statvfs(path.c_str(), &status));
 }
 
-int FileSystem::access(const Path& path, int mode) { return ::access(path.c_str(), mode); }
+int FileSystem::access(const Path& path, int mode) { return ::faccessat(AT_FDCWD, path.c_str(), mode, AT_EACCESS); }
 
 int FileSystem::scandir(const Path& path, const std::function<void(std::string)>& visit) {
   std::error_code error;

@@ -61,6 +61,7 @@ class FileSystem {
   virtual int statx(const Path& path, unsigned mask, struct statx& status);
   virtual int statfs(const Path& path, struct statfs& status);
   virtual int statvfs(const Path& path, struct statvfs& status);
+  // Like open(), it uses the effective IDs and capabilities.
   virtual int access(const Path& path, int mode);
   // Calls `visit` with each name but "." and "..", in any order.
   virtual int scandir(const Path& path, const std::function<void(std::string)>& visit);
