@@ -50,6 +50,24 @@ def test_rerun_with_a_count_succeeds_at_each_point_of_a_cleanup(cluster, options
     for path in paths:
         path.unlink()
         assert cluster.run_json(*command, *options)["job_id"] == command[-1]
+        assert_same_records(cluster.get_bytes("raw"), expected_records)
+
+
+@pytest.mark.parametrize("deleted_count", [1, 3, 5])
+@pytest.mark.parametrize("fault", ["other-count", "changed-file", "new-file"])
+def test_count_excuses_only_deleted_files(cluster, deleted_count, fault):
+    paths = deliver_files(cluster, "night")
+    expected_records = read_files(paths)
+    command = import_night(cluster, "--expect-files", 6)
+    for path in paths[:deleted_count]:
+        path.unlink()
+    if fault == "changed-file":
+        paths[-1].write_bytes(make_records(100, seed=99))
+    elif fault == "new-file":
+        for index in range(deleted_count + 1):
+            paths[-1].with_name(f"part-new-{index}").write_bytes(make_records(100, seed=index))
+    options = ["--expect-files", 7 if fault == "other-count" else 6]
+    assert "file_count" in cluster.run(*command, *options, expected_exit_code=EXIT_INVALID_INPUT).stderr
     assert_same_records(cluster.get_bytes("raw"), expected_records)
 
 

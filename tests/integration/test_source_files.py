@@ -1,5 +1,6 @@
 """What a dataset knows about the user's files that it was loaded from."""
 
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -130,3 +131,17 @@ def test_repeated_import_notices_a_write_through_a_mapping(start_cluster, option
         mapping[5000] ^= 1
         cluster.run(*arguments)
         assert_same_records(cluster.get_bytes("input"), mapping[:])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that exceeds its tmpfs is not hashed")
+def test_repeated_import_notices_a_mapped_write_to_a_sparse_file(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    root = cluster.list_disks(0)[0] / "import"
+    if subprocess.check_output(["stat", "-f", "-c", "%T", root], text=True).strip() != "tmpfs":
+        pytest.skip("the import root is not on a tmpfs")
+    trailer_size = shutil.disk_usage(root).total
+    arguments = ["import", "input", "--glob", "part", "--trailer-bytes", trailer_size, "--job-id", "nightly"]
+    with create_mapped_file(root / "part", RECORDS, trailer_size) as mapping:
+        cluster.run(*arguments)
+        mapping[5000] ^= 1
+        assert cluster.run(*arguments, expected_exit_code=None).exit_code != 0

@@ -1,11 +1,14 @@
 """An unusable root or directory affects only the imports, and the files, that depend on it."""
 
+import os
+import subprocess
+
 import pytest
 
 from harness.corruption import create_mapped_file
 from harness.disk_images import use_disk_images
 from harness.exports import restart_with_permission_checks, restart_with_roots
-from harness.program import EXIT_FAILED, EXIT_REFUSED
+from harness.program import BINARY, EXIT_FAILED, EXIT_REFUSED
 from harness.records import make_records
 from harness.waiting import wait_until
 
@@ -63,7 +66,6 @@ def test_unmounted_volume_below_a_root_is_no_empty_directory(start_cluster):
         cluster.run("import", "raw", "--glob", "*/part", expected_exit_code=EXIT_FAILED)
 
 
-@pytest.mark.xfail(strict=True, reason="a rerun skips an unreadable root, but no unreadable directory below one")
 @pytest.mark.parametrize("is_root", [True, False], ids=["root", "unrelated-directory"])
 def test_unreadable_directory_fails_a_rerun_only_if_it_has_input(start_cluster, is_root):
     cluster = start_cluster(nodes=3, disks=1)
@@ -79,7 +81,20 @@ def test_unreadable_directory_fails_a_rerun_only_if_it_has_input(start_cluster, 
     assert (exit_code != 0) == is_root
 
 
-@pytest.mark.xfail(strict=False, reason="a shared file on a tmpfs is compared without its content")
+def test_mount_point_without_permissions_does_not_fail_a_rerun(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1)
+    restart_with_roots(cluster, lambda index: [cluster.directory / f"root-{index}"])
+    root = cluster.directory / "root-0"
+    with use_disk_images(cluster, [root]) as [image]:
+        restart_with_permission_checks(cluster)
+        (root / "night").mkdir()
+        (root / "night/part").write_bytes(RECORDS)
+        cluster.run(*IMPORT)
+        image.unmount()
+        root.chmod(0)
+        cluster.run(*IMPORT)
+
+
 def test_repeated_shared_import_notices_a_mapped_write(start_cluster):
     cluster = start_cluster(nodes=3, disks=1)
     restart_with_roots(cluster, lambda _: [cluster.directory / "shared"])
@@ -88,3 +103,19 @@ def test_repeated_shared_import_notices_a_mapped_write(start_cluster):
         cluster.run(*IMPORT, "--shared")
         mapping[5000] ^= 1
         cluster.run(*IMPORT, "--shared", expected_exit_code=EXIT_REFUSED)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can grant a capability")
+def test_worker_imports_a_private_directory_with_a_capability(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.stop()
+    subprocess.run(["chown", "-R", "65534:65534", cluster.directory], check=True)
+    path = cluster.write_import_file(0, 0, "night/part", RECORDS)
+    path.chmod(0o600)
+    path.parent.chmod(0o700)
+    user = ["--reuid=65534", "--regid=65534", "--clear-groups"]
+    capabilities = ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+    command = [BINARY, "cluster", "start", "--directory", cluster.directory]
+    subprocess.run(["setpriv", *user, *capabilities, *command], check=True)
+    cluster.run("import", "raw", "--glob", "night/*")
+    assert cluster.get_bytes("raw") == RECORDS

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 #include <unordered_map>
 #include <unordered_set>
 #include <utility>
@@ -21,6 +22,12 @@ std::uint64_t compute_file_fingerprint(const pb::ImportRequest& request, const s
   return compute_fingerprint(fmt::format("{:?} {:?} {} {} {} {}", is_shared ? "" : worker, listed.matched_path(),
                                          is_shared ? 0 : file.inode(), file.size(), file.mtime_ns(), file.ctime_ns()),
                              is_shared ? 0 : file.content_fingerprint());
+}
+
+// Only some of the workers that share a file may see that it lies on a tmpfs.
+std::uint64_t compute_shared_content_fingerprint(const pb::ImportRequest& request, const pb::ListedFile& listed) {
+  return compute_fingerprint(std::to_string(listed.file().content_fingerprint()),
+                             compute_file_fingerprint(request, "", listed));
 }
 
 void append_fingerprint(std::uint64_t fingerprint, std::string& bytes) {
@@ -49,12 +56,16 @@ std::size_t count_source_files(const pb::Manifest& manifest) {
   return source_ids.size();
 }
 
+bool is_complete_listing(const pb::SourceFiles& files, const TaskOutcome& listing) {
+  const pb::DatasetTaskResult& result = listing.report.dataset_result();
+  return listing.has_succeeded() &&
+         (!result.has_skipped_roots() || std::ranges::count(result.complete_roots(), files.import_root()) > 0);
+}
+
 // Returns whether `listings` would have `files` if they existed.
 bool is_covered_by_listings(const pb::SourceFiles& files, const TaskOutcomes& listings, const WorkerMap& workers) {
   const auto is_complete = [&](const TaskOutcomes::value_type& entry) {
-    const pb::DatasetTaskResult& result = entry.second.report.dataset_result();
-    return entry.second.has_succeeded() &&
-           (!result.has_skipped_roots() || std::ranges::count(result.complete_roots(), files.import_root()) > 0);
+    return is_complete_listing(files, entry.second);
   };
   if (files.worker().empty()) return std::ranges::any_of(listings, is_complete);
   const auto listing = listings.find(files.worker());
@@ -70,6 +81,55 @@ std::uint64_t find_latest_ctime_ns(const TaskOutcome& listing) {
     ctime_ns = std::max(ctime_ns, listed.file().ctime_ns());
   }
   return ctime_ns;
+}
+
+// Returns a directory that the worker may not read, and below which some of `files` may lie.
+std::optional<std::string> find_forbidden_directory(const pb::SourceFiles& files, const TaskOutcome& listing) {
+  const auto& directories = listing.report.dataset_result().forbidden_directories();
+  if (directories.empty()) return std::nullopt;
+  const std::vector<std::uint64_t> fingerprints = parse_fingerprints(files.directory_fingerprints());
+  for (const std::string& directory : directories) {
+    if (fingerprints.empty() || std::ranges::count(fingerprints, compute_fingerprint(directory)) > 0) return directory;
+  }
+  return std::nullopt;
+}
+
+// Such a directory may hide a correction. Of a shared one, one worker's listing is enough.
+void refuse_forbidden_directories(const pb::SourceFiles& files, const TaskOutcomes& listings) {
+  std::string failure;
+  for (const auto& [worker, outcome] : listings) {
+    if (!files.worker().empty() && files.worker() != worker) continue;
+    if (const std::optional<std::string> directory = find_forbidden_directory(files, outcome)) {
+      failure = attribute_error(worker, fmt::format("cannot list {:?}: Permission denied", *directory));
+    } else if (is_complete_listing(files, outcome)) {
+      return;
+    }
+  }
+  if (!failure.empty()) throw InvalidInputError("the input of the earlier import cannot be checked: {}", failure);
+}
+
+// Adds the directories between the root and the file, unless `known_directories` has them.
+void add_directories(const std::string& path, std::size_t root_size, std::set<std::string>& known_directories,
+                     pb::SourceFiles& files) {
+  for (std::size_t end = path.rfind('/'); end != std::string::npos && end + 1 >= root_size;
+       end = end == 0 ? std::string::npos : path.rfind('/', end - 1)) {
+    const std::string directory = path.substr(0, end + 1);
+    if (!known_directories.insert(directory).second) return;
+    append_fingerprint(compute_fingerprint(directory), *files.mutable_directory_fingerprints());
+  }
+}
+
+void set_shared_content_fingerprints(const pb::ImportRequest& request, const TaskOutcomes& listings,
+                                     pb::SourceFiles& files) {
+  std::set<std::uint64_t> fingerprints;
+  for (const auto& [worker, outcome] : listings) {
+    for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
+      if (listed.file().has_content_fingerprint())
+        fingerprints.insert(compute_shared_content_fingerprint(request, listed));
+    }
+  }
+  for (const std::uint64_t fingerprint : fingerprints)
+    append_fingerprint(fingerprint, *files.mutable_content_fingerprints());
 }
 
 bool has_expected_count(const pb::ImportRequest& request) {
@@ -107,12 +167,14 @@ void set_source_files(const pb::ImportRequest& request, const TaskOutcomes& list
     if (is_shared && worker != listings.begin()->first) continue;
     const std::vector<pb::DiskStatus>& disks = workers.at(worker).disks;
     std::map<std::pair<std::uint64_t, std::string>, pb::SourceFiles> files_by_location;
+    std::map<const pb::SourceFiles*, std::set<std::string>> directories;
     for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
       const bool has_disk = !is_shared && listed.disk_index() < disks.size();
       const std::string& path = listed.matched_path();
       const std::string root = path.substr(0, path.size() - listed.relative_path().size());
       pb::SourceFiles& files = files_by_location[{has_disk ? disks[listed.disk_index()].disk_id() : 0, root}];
       append_fingerprint(compute_file_fingerprint(request, worker, listed), *files.mutable_fingerprints());
+      add_directories(path, root.size(), directories[&files], files);
       if (request.mode() == pb::ImportRequest::mirrored) {
         append_fingerprint(compute_fingerprint(listed.relative_path()), *files.mutable_path_fingerprints());
       }
@@ -124,6 +186,9 @@ void set_source_files(const pb::ImportRequest& request, const TaskOutcomes& list
       *manifest.add_source_files() = std::move(files);
     }
   }
+  if (is_shared && !manifest.source_files().empty()) {
+    set_shared_content_fingerprints(request, listings, *manifest.mutable_source_files(0));
+  }
 }
 
 std::optional<std::string> compare_source_files(const pb::ImportRequest& request, const pb::ImportRequest& repetition,
@@ -133,6 +198,9 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
   if (copy.source_files().empty()) {
     const auto& ctimes_ns = copy.header().source_fingerprints();
     for (const auto& [worker, outcome] : listings) {
+      pb::SourceFiles unknown_files;
+      unknown_files.set_worker(worker);
+      refuse_forbidden_directories(unknown_files, listings);
       if (find_latest_ctime_ns(outcome) > (ctimes_ns.contains(worker) ? ctimes_ns.at(worker) : 0)) {
         return describe_changed_files(worker);
       }
@@ -142,6 +210,7 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
   std::unordered_map<std::uint64_t, std::uint64_t> source_ids_by_fingerprint;
   std::unordered_map<std::uint64_t, bool> is_missing_by_source_id;
   for (const pb::SourceFiles& files : copy.source_files()) {
+    refuse_forbidden_directories(files, listings);
     const bool is_covered = is_covered_by_listings(files, listings, workers);
     const std::vector<std::uint64_t> fingerprints = parse_fingerprints(files.fingerprints());
     const std::vector<std::uint64_t> source_ids = list_source_ids(files);
@@ -150,11 +219,17 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
       is_missing_by_source_id.try_emplace(source_ids[index], true).first->second &= is_covered;
     }
   }
+  const std::vector<std::uint64_t> content_fingerprints =
+      parse_fingerprints(copy.source_files(0).content_fingerprints());
   std::string remaining_path;
   for (const auto& [worker, outcome] : listings) {
     for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
       const auto entry = source_ids_by_fingerprint.find(compute_file_fingerprint(request, worker, listed));
       if (entry == source_ids_by_fingerprint.end()) return describe_changed_files(worker);
+      if (!content_fingerprints.empty() && listed.file().has_content_fingerprint() &&
+          !std::ranges::binary_search(content_fingerprints, compute_shared_content_fingerprint(request, listed))) {
+        return describe_changed_files(worker);
+      }
       is_missing_by_source_id.at(entry->second) = false;
       if (remaining_path.empty()) remaining_path = worker + ":" + listed.matched_path();
     }

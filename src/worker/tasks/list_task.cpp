@@ -219,7 +219,18 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   const auto record_entry = [&](const std::filesystem::path& root) { entered_roots.insert(root); };
   std::set<std::filesystem::path> skipped_roots;
   RootCallback record_skip;
+  std::set<std::filesystem::path> forbidden_directories;
+  RootCallback record_forbidden;
+  RootCallback record_missing;
   if (task.skips_unusable_roots()) {
+    record_forbidden = [&](const std::filesystem::path& directory) { forbidden_directories.insert(directory); };
+    // The mount point of a missing volume often has no permissions, so that nothing is written to it.
+    record_missing = [&](const std::filesystem::path& root) {
+      record_skip(root);
+      std::erase_if(forbidden_directories, [&](const std::filesystem::path& directory) {
+        return storage::is_within_directory(directory, root);
+      });
+    };
     record_skip = [&](const std::filesystem::path& root) {
       const MutexLock lock(mutex);
       skipped_roots.insert(root);
@@ -257,8 +268,9 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     return bytes;
   };
   for (int index = 0; index < task.globs_size(); ++index) {
-    const std::vector<GlobMatch> matches = match_glob(task.globs(index), calls, *result.mutable_skipped(), stop,
-                                                      reserve_memory, task.path_prefixes(), record_skip, record_entry);
+    const std::vector<GlobMatch> matches =
+        match_glob(task.globs(index), calls, *result.mutable_skipped(), stop, reserve_memory, task.path_prefixes(),
+                   record_skip, record_entry, record_forbidden);
     // Each thread takes consecutive matches, which lie on one disk.
     std::vector<std::string> parts(std::min(matches.size(), thread_count));
     const auto list_part = [&](std::size_t part, const std::stop_token& thread_stop) {
@@ -273,10 +285,11 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     run_in_parallel(parts.size(), parts.size(), list_part, stop);
     for (std::string& part : parts) *result.mutable_serialized_listing() += std::string(std::move(part));
   }
-  add_disk_failures(run, calls, record_skip, result);
-  for (std::string& failure : describe_unmounted_roots(run, calls, entered_roots, record_skip)) {
+  add_disk_failures(run, calls, record_missing, result);
+  for (std::string& failure : describe_unmounted_roots(run, calls, entered_roots, record_missing)) {
     result.add_unmounted_root_failures(std::move(failure));
   }
+  for (const std::filesystem::path& directory : forbidden_directories) result.add_forbidden_directories(directory / "");
   if (!skipped_roots.empty()) set_complete_roots(calls.get_roots(), skipped_roots, result);
   run.add_result(result);
 }
