@@ -20,9 +20,10 @@ datasets that also have files elsewhere, and partial reads, and it is removed.
 **Fix.** The listing hashes each 16 KiB of such a file, and the manifest stores a fingerprint of those hashes. Every read
 but a sample verifies its blocks, and a mismatch counts as a changed file, so another replica is used. A worker caches the
 hashes, and after a restart or an eviction reads the file again and compares the fingerprint. A repeated import compares
-it too, except for `--shared --parity`.
+it too. `--shared --parity` stores it apart from the metadata, because only some workers may see the tmpfs.
 
-**Still open.** A sparse file that is larger than its tmpfs is not hashed, which could take days. A worker that sees a tmpfs
+**Still open.** A sparse file that is larger than its tmpfs is not hashed, which could take days. That has an
+expected failure. A worker that sees a tmpfs
 through NFS cannot recognize it.
 
 **Cost.** Each listing reads the files on a tmpfs once, and calls `statfs` for every file. Their reads are extended to whole

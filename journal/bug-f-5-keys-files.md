@@ -13,7 +13,7 @@ quotes, extra tabs, a trailing separator or invisible characters is refused, but
 
 `/dev/stdin` and `/dev/fd/0` were at first still opened again, and are now duplicated like `-`. A CSV file for a key of
 several fields still matched nothing, so a line without tabs that has a comma or semicolon before anything but a blank is
-refused in the same way. A number that a spreadsheet has respelled, such as `4.1E+07`, is just another key of a text field.
+refused in the same way.
 
 An independent tester of the clients, which is a model, then found more invisible characters, single quotes and an empty
 last cell, which are now treated alike. An empty row of a spreadsheet added the records with a blank key. Skipping it could
@@ -21,6 +21,11 @@ hide records that a script of 0.4.1 asks for, so it is refused if it matches any
 
 Refusing all such lines was rejected, because fixed-width keys can contain quotes. Removing the quotes would be a guess.
 
-**Cost.** An absent key that really has such characters, or a blank key, needs `--hex`.
+A number that a spreadsheet had respelled still counted as an absent text key. Scientific notation is now refused, and so
+is a number that has records with leading zeros up to the field's length, or without its commas and `.0`. Digits that were
+rounded away, and leading zeros of a key that does not fill its field, look like any absent key.
+
+**Cost.** An absent key that really has such characters, or a blank key, can need `--hex`. An absent number in a text field
+takes up to two more lookups.
 
 **Tests.** Those of keys files and empty values in test_lookup_arguments.py.

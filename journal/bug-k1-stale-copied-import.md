@@ -21,13 +21,18 @@ gone only with its last copy.
 The second version had three more. It exited with 3 in spite of a count, which failed the nightly script after an
 interrupted cleanup. It took a worker that restarted during the check for a dead one. And it took a file or directory
 without read permission for a deleted one, which an independent tester of the clients, a model, found. Such a file is
-compared by its `stat`, and such a directory outdates the import.
+compared by its `stat`.
+
+Any such directory then failed the rerun, even an unrelated one, while an unreadable root still hid a correction, as an
+independent tester of the connectors, a model, found. The manifest now stores a fingerprint of each directory that had
+files, and the worker reports those that it may not read. The rerun exits with 2 if one is both. The mount point of a
+missing volume does not count. New files in another unreadable directory go unnoticed, like those of a down worker.
 
 A correction on a worker that is down, or on a hung root, is noticed only by a rerun after its return. No fix is
 possible: a worker that dies just after a correction has sent the same messages as one that dies without it, and the
 rerun must exit with 0 in the second case.
 
-**Cost.** 8 bytes in the manifest for each file, or 16 for each mirror. The first rerun beside a hung root can exit with
+**Cost.** 8 bytes in the manifest for each file and directory, or 16 for each mirror. The first rerun beside a hung root can exit with
 5. A rerun without a count after a partial cleanup exits with 3, where it exited with 0.
 
-**Tests.** `test_copied_import_reruns.py`.
+**Tests.** `test_copied_import_reruns.py` and `test_unusable_import_roots.py`.
