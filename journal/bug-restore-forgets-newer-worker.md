@@ -17,8 +17,8 @@ A worker that had missed a `nodes remove` still brought that name back, as did t
 membership now has an ID. The catalog records the IDs that it has removed or has declined to adopt, and a restore skips them.
 A worker that joins again gets a new ID. The same test file shows both cases.
 
-**Open.** A worker whose disks were all replaced after the backup is taken for another machine. Its registration is the same as
-that of another cluster's machine at that address. No fix was tried; the same file has an expected failure.
+A worker whose disks were all replaced after the backup was taken for another machine. The record now has the IDs of the worker's
+former disks. At its address, disks that no worker has had, and that know its membership ID from the previous catalog, are its own.
 
 **Cost.** One list of names in each registration. One small catalog key for each removed worker, which stays.
 

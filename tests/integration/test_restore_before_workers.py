@@ -123,16 +123,38 @@ def test_backup_of_a_new_catalog_adopts_no_worker_of_the_previous_one(start_clus
     assert list(cluster.list_nodes()) == ["worker-0"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup has the IDs of the previous disks")
+def swap_disk(cluster, index, output_path, input_path=None):
+    """Moves the worker's only disk to `output_path`, and gives it the disk at `input_path`, or an empty one."""
+    cluster.kill_workers_and_wait(index)
+    disk = cluster.list_disks(index)[0].resolve()
+    shutil.move(disk, output_path)
+    if input_path:
+        shutil.move(input_path, disk)
+    (disk / "import").mkdir(parents=True, exist_ok=True)
+
+
 def test_worker_whose_disks_were_replaced_after_the_backup_is_the_same_machine(start_cluster, tmp_path):
     cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
     cluster.put_bytes("data", RECORDS)
     cluster.write_import_file(0, 0, "part-0", RECORDS)
     run_catalog_command(cluster, "backup", tmp_path / "backup")
-    cluster.kill_workers_and_wait(1)
-    shutil.rmtree(cluster.list_disks(1)[0])
-    (cluster.list_disks(1)[0] / "import").mkdir(parents=True)
+    swap_disk(cluster, 1, cluster.directory / "old-disk")
     cluster.start()
     wait_until((cluster.list_disks(1)[0] / "leader.json").exists, "the leader is stored")
+    wait_for_stored_name(cluster, 1, "worker-1")
     restore_backup(cluster, tmp_path / "backup", worker_count=2)
     cluster.run("import", "raw", "--glob", "part-*")
+
+
+def test_disks_that_were_replaced_before_the_backup_are_another_machine(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
+    cluster.write_import_file(0, 0, "part-0", RECORDS)
+    wait_for_stored_name(cluster, 1, "worker-1")
+    swap_disk(cluster, 1, cluster.directory / "old-disk")
+    cluster.start()
+    cluster.put_bytes("data", RECORDS)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    swap_disk(cluster, 1, cluster.directory / "new-disk", cluster.directory / "old-disk")
+    restore_backup(cluster, tmp_path / "backup", worker_count=1)
+    cluster.start()
+    assert "undrain worker-1" in cluster.run("import", "raw", "--glob", "part-*", expected_exit_code=EXIT_FAILED).stderr

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::size_t kMaxWorkerCount = 16384;
 constexpr std::size_t kMaxSupersededIncarnationCount = 8;
+constexpr std::size_t kMaxFormerDiskCount = 256;
 constexpr double kMinIsolationTimeoutFactor = 0.5;
 
 pb::WorkerRecord make_record(const WorkerInfo& worker, bool is_awaited) {
@@ -42,13 +43,6 @@ bool has_common_disk(const WorkerInfo& worker, const pb::Registration& registrat
   });
 }
 
-// Disks that have never seen a leader, at the worker's address, are the new disks of the same machine.
-bool is_other_machine(const WorkerInfo& worker, const pb::Registration& registration) {
-  return std::ranges::any_of(worker.disks, &pb::DiskStatus::disk_id) && !has_common_disk(worker, registration) &&
-         registration.incarnation() != worker.incarnation &&
-         (registration.address() != worker.address || !registration.known_leaders().empty());
-}
-
 }  // namespace
 
 Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& records,
@@ -72,6 +66,7 @@ Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& rec
       worker.disks[index].set_disk_id(record.disk_ids(index));
     }
     sessions_[record.name()].membership_id = record.membership_id();
+    sessions_[record.name()].former_disk_ids.assign(record.former_disk_ids().begin(), record.former_disk_ids().end());
     sessions_[record.name()].superseded_incarnations.assign(record.superseded_incarnations().begin(),
                                                             record.superseded_incarnations().end());
     for (const pb::DamagedFile& file : record.damaged_files()) {
@@ -158,6 +153,33 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   return worker;
 }
 
+// Disks that have never seen a leader, at the worker's address, are the new disks of the same machine.
+bool Membership::is_other_machine(const WorkerInfo& worker, const pb::Registration& registration) const {
+  return std::ranges::any_of(worker.disks, &pb::DiskStatus::disk_id) && !has_common_disk(worker, registration) &&
+         registration.incarnation() != worker.incarnation &&
+         (registration.address() != worker.address ||
+          (!registration.known_leaders().empty() && !has_disks_newer_than_backup(registration)));
+}
+
+// Such disks know the worker's membership from a previous catalog, and no worker of this one has ever had them.
+bool Membership::has_disks_newer_than_backup(const pb::Registration& registration) const {
+  if (std::ranges::count(registration.known_leaders(), term_.catalog_id, &pb::StoredLeader::catalog_id) > 0)
+    return false;
+  const pb::WorkerNames& names = registration.worker_names();
+  const auto index = static_cast<int>(std::ranges::find(names.names(), registration.worker()) - names.names().begin());
+  if (index >= std::min(names.names_size(), names.membership_ids_size()) ||
+      names.membership_ids(index) != sessions_.at(registration.worker()).membership_id) {
+    return false;
+  }
+  return std::ranges::none_of(workers_, [&](const auto& entry) {
+    const std::deque<std::uint64_t>& former_ids = sessions_.at(entry.first).former_disk_ids;
+    return has_common_disk(entry.second, registration) ||
+           std::ranges::any_of(registration.disks(), [&](const pb::DiskStatus& disk) {
+             return std::ranges::count(former_ids, disk.disk_id()) > 0;
+           });
+  });
+}
+
 // A restart has the address or a disk of the live worker, but so may a second machine. It is therefore accepted only
 // after the connection has closed, or has missed several heartbeats, as that of a crashed machine does.
 void Membership::check_name_conflict(const pb::Registration& registration) {
@@ -225,6 +247,13 @@ void Membership::apply_heartbeat(ConnectionId connection, const pb::Heartbeat& h
 }
 
 void Membership::update_disks(WorkerInfo& worker, const google::protobuf::RepeatedPtrField<pb::DiskStatus>& disks) {
+  for (const pb::DiskStatus& disk : worker.disks) {
+    if (disk.disk_id() == 0 || std::ranges::count(disks, disk.disk_id(), &pb::DiskStatus::disk_id) > 0) continue;
+    std::deque<std::uint64_t>& former_ids = sessions_.at(worker.name).former_disk_ids;
+    std::erase(former_ids, disk.disk_id());
+    former_ids.push_back(disk.disk_id());
+    if (former_ids.size() > kMaxFormerDiskCount) former_ids.pop_front();
+  }
   worker.disks.resize(std::min(disks.size(), io::kMaxDiskCount));
   for (std::size_t index = 0; index < worker.disks.size(); ++index) {
     const bool was_usable = worker.is_disk_usable(index);
@@ -328,6 +357,8 @@ void Membership::stage_changed_records() {
       pb::WorkerRecord record = make_record(entry->second, is_awaited(name));
       record.set_membership_id(sessions_.at(name).membership_id);
       record.set_is_missing(!record.is_live() && missing_names_.contains(name));
+      const std::deque<std::uint64_t>& former_ids = sessions_.at(name).former_disk_ids;
+      record.mutable_former_disk_ids()->Add(former_ids.begin(), former_ids.end());
       const std::deque<std::uint64_t>& superseded = sessions_.at(name).superseded_incarnations;
       record.mutable_superseded_incarnations()->Add(superseded.begin(), superseded.end());
       for (const auto& [file_id, file] : entry->second.damaged_files) {

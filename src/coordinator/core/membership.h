@@ -101,6 +101,7 @@ class Membership {
     // From the latest heartbeat.
     double delay_seconds = 0;
     std::deque<std::uint64_t> superseded_incarnations;
+    std::deque<std::uint64_t> former_disk_ids;
     // Refused since the latest heartbeat. The next one proves that this process is no restart.
     std::uint64_t refused_incarnation = 0;
     bool has_current_names = false;
@@ -116,6 +117,8 @@ class Membership {
   // Returns the workers of another catalog that this one neither lists nor has removed.
   std::vector<MembershipKey> list_unknown_workers(const pb::WorkerNames& names) const;
   void stage_removal(const MembershipKey& key);
+  bool is_other_machine(const WorkerInfo& worker, const pb::Registration& registration) const;
+  bool has_disks_newer_than_backup(const pb::Registration& registration) const;
   void check_name_conflict(const pb::Registration& registration);
   WorkerInfo& get_worker(const std::string& name);
   void replace_incarnation(WorkerInfo& worker, std::uint64_t incarnation);
