@@ -13,8 +13,13 @@ tar header is recognized by its checksum, and the legacy format of lz4 by its ma
 Little-endian length prefixes are recognized too. Applying the same rule to them refused random records of small
 integers, whose constant fields formed a chain. So their words must also be rare at the same offset of the other records.
 
+An independent tester of the core, which is a model, found that RDW records of 50 bytes passed as records of 100. Their
+chain meets a word at every offset that it can reach, which counted as no evidence. Such a chain is now weighed against the
+offsets between its words, so an array of one integer still passes.
+
 **Cost.** None that was measured; only the head of a file is read.
 
-**Tests.** The cases `blocked-rdw`, `zstd-after-skippable-frame`, `legacy-lz4`, `little-endian-rdw` and `v7-tar`, which fail on 0.4.1.
+**Tests.** The cases `blocked-rdw`, `zstd-after-skippable-frame`, `legacy-lz4`, `little-endian-rdw`, `v7-tar` and
+`two-rdw-in-each-record`, which fail on 0.4.1.
 `InputValidationTest` and `test_mainframe_records_with_binary_fields_are_accepted` show that random and mainframe
 records pass.

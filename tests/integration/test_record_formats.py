@@ -78,6 +78,8 @@ BAD_FILES = {
     "utf-16-without-mark": (TEXT.decode().encode("utf-16-be"), ["UTF-16BE"]),
     "utf-32": (TEXT.decode().encode("utf-32-le"), ["UTF-32LE"]),
     "rdw": (b"".join(add_length_prefix(make_records(1, seed=seed)) for seed in range(25)), ["RDW"]),
+    "two-rdw-in-each-record": (add_length_prefix(b"\xf1" * 46) * 1000, ["RDW"]),
+    "five-rdw-in-each-record": (add_length_prefix(b"\xf1" * 16) * 1000, ["RDW"]),
     "variable-rdw": (b"".join(add_length_prefix(b"\xf1" * size) for size in [50, 120, 88, 126] * 30), ["RDW"]),
     "two-lines-in-each-record": (b"".join(make_lines(1000, 50)), ["several lines", "--record-size 50"]),
     "two-lines-in-one-record": (
@@ -167,6 +169,12 @@ def test_every_reader_of_an_import_checks_its_lines(cluster, tmp_path):
     replicated_import = ["import", "copied", "--glob", "feed", "--replicas", 2]
     for arguments in (["verify", "input"], ["export", "input", "out"], ["get", "input", "-"], replicated_import):
         assert "record_index=500," in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
+
+
+@pytest.mark.parametrize("length", [4, 16, 20, 50])
+def test_array_of_one_integer_that_resembles_a_descriptor_word_is_accepted(cluster, length):
+    data = struct.pack(">HH", length, 0) * 25_000
+    assert_sorted(cluster, "sort-file", data, data, 100)
 
 
 @pytest.mark.parametrize("layout", [">I", "<I"])
