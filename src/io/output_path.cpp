@@ -33,8 +33,10 @@ std::filesystem::path follow_links(const std::filesystem::path& link) {
 }
 
 // Only an inherited descriptor lacks FD_CLOEXEC. Any other belongs to a connection or a file of this program.
+bool is_inherited(int descriptor) { return get_file_system().fcntl(descriptor, F_GETFD, 0) == 0; }
+
 FileDescriptor duplicate_inherited_descriptor(int descriptor, const std::filesystem::path& path) {
-  if (get_file_system().fcntl(descriptor, F_GETFD, 0) != 0) {
+  if (!is_inherited(descriptor)) {
     throw InvalidInputError("output {} is not an open descriptor", path.string());
   }
   return FileDescriptor(::dup(descriptor));
@@ -46,9 +48,13 @@ bool is_standard_output(const std::filesystem::path& path) {
   return path == "-" || (is_same_file(path, STDOUT_FILENO) && !is_same_file(path, "/dev/null"));
 }
 
-bool is_standard_input(const std::filesystem::path& path) {
-  return path == "-" || (!path.empty() && find_own_descriptor(follow_links(path)) == STDIN_FILENO);
+std::optional<int> find_input_descriptor(const std::filesystem::path& path) {
+  if (path == "-") return STDIN_FILENO;
+  const std::optional<int> descriptor = path.empty() ? std::nullopt : find_own_descriptor(follow_links(path));
+  return descriptor && (*descriptor == STDIN_FILENO || is_inherited(*descriptor)) ? descriptor : std::nullopt;
 }
+
+bool is_standard_input(const std::filesystem::path& path) { return find_input_descriptor(path) == STDIN_FILENO; }
 
 OutputTarget resolve_output(const std::filesystem::path& path) {
   if (is_standard_output(path)) return {path, duplicate_inherited_descriptor(STDOUT_FILENO, path)};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "util/file_descriptor.h"
 
@@ -20,6 +21,9 @@ bool is_standard_output(const std::filesystem::path& path);
 
 // Throws InvalidInputError if `path` is a directory, or a stream that cannot be opened.
 OutputTarget resolve_output(const std::filesystem::path& path);
+
+// Returns the inherited descriptor that the input `path` names, as "-", /dev/stdin and /dev/fd/3 do.
+std::optional<int> find_input_descriptor(const std::filesystem::path& path);
 
 // Returns whether `path` is "-", or leads to descriptor 0, as /dev/stdin does. Opening it would lose the file offset.
 bool is_standard_input(const std::filesystem::path& path);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "io/output_path.h"
 #include "io/pipe.h"
 #include "util/concurrency/wait.h"
 
@@ -32,9 +33,11 @@ std::size_t InputReader::read(MutableBytes destination, const std::stop_token& s
 
 void InputReader::open_input(const std::stop_token& stop) {
   const auto& [path, layout, size, line_terminator, inner_breaks] = inputs_.front().file;
+  // A FIFO that is opened again after its writer has left never reports its end.
+  const std::optional<int> inherited = inputs_.front().status ? std::nullopt : io::find_input_descriptor(path);
   // Without O_NONBLOCK, opening a FIFO would wait for its writer and ignore `stop`.
   descriptor_ =
-      path == "-" ? FileDescriptor(dup(STDIN_FILENO)) : io::get_file_system().open(path, O_RDONLY | O_NONBLOCK, 0);
+      inherited ? FileDescriptor(dup(*inherited)) : io::get_file_system().open(path, O_RDONLY | O_NONBLOCK, 0);
   if (!descriptor_) throw InvalidInputError("cannot open input {}: {}", path, describe_errno());
   if (inputs_.front().status) {
     io::get_file_system().lseek(descriptor_.get(), static_cast<off_t>(layout.header_bytes + offset_), SEEK_SET);

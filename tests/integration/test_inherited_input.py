@@ -1,0 +1,24 @@
+"""An input path that names a descriptor of the client is read through that descriptor."""
+
+import os
+
+import pytest
+from harness.records import assert_same_records, make_records, sort_records
+
+RECORDS = make_records(30)
+
+
+@pytest.mark.parametrize("command", ["put", "sort-file"])
+@pytest.mark.parametrize("path", ["/dev/stdin", "/dev/fd/{}"])
+def test_fifo_ends_although_its_writer_has_left_before_the_start(start_cluster, tmp_path, command, path):
+    cluster = start_cluster(nodes=1, disks=1)
+    os.mkfifo(tmp_path / "fifo")
+    with open(os.open(tmp_path / "fifo", os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
+        (tmp_path / "fifo").write_bytes(RECORDS)
+        path = path.format(reader.fileno())
+        arguments = ["input", path] if command == "put" else [path, "-"]
+        result = cluster.spawn(command, *arguments, stdin=reader, pass_fds=[reader.fileno()]).wait()
+    if command == "put":
+        assert_same_records(cluster.get_bytes("input"), RECORDS)
+    else:
+        assert_same_records(result.stdout, sort_records(RECORDS))
