@@ -14,6 +14,12 @@ A later tester, which is a model, repeated a forgotten merge under its printed I
 also has the ID of each such attempt, with the fingerprint of its command, so that other commands may still use that ID
 (`test_forgotten_merge_is_refused_under_the_id_of_its_attempt`).
 
+Another tester did the same with a merge of release 0.4.1, whose list has neither kind of ID. The header has that of the latest sort,
+which now counts as listed, and is passed on to later merges (`MergeOfRelease041Test`).
+
+**Open.** No manifest of 0.4.1 has these IDs of earlier merges. Refusing every `ID.N` whose `ID` is listed would refuse valid
+merges such as `history.20270108`, which was bug C-5. That test has an expected failure.
+
 **Cost.** A history's manifest grows by up to 24 bytes for each merge without `--job-id`.
 
 **Tests.** `test_job_identity.py`: `test_merge_with_a_generated_id_does_not_run_twice`,

@@ -9,8 +9,10 @@ restart of the others, `ls` showed the old catalog, without the datasets that ha
 joined it, and won an election with its higher term.
 
 **Fix.** The runbook and the packaged `etcd.yaml` require a new token for an empty cluster. etcd then rejects the old member.
-`catalog restore` does not check that: a backup does not record etcd's cluster ID, and adding it was not tried.
+`catalog restore` cannot see the token, so it is refused while a member has never started in the cluster. A member that has started
+empty has no old data, and etcd rejects one that has been removed.
 
-**Cost.** One more step in a restore.
+**Cost.** One more step in a restore, and `member remove` for a host that is still down. The restore of an etcd snapshot does not
+involve pipesort, so only the new token protects it.
 
-**Test.** None in this repository. The tester's scenario loses the datasets with the old token, and keeps them with a new one.
+**Test.** `test_restore_etcd_members.py`.

@@ -45,6 +45,24 @@ CatalogEntries decode_part(const std::filesystem::path& path, const CatalogCiphe
   return parse_change(cipher.decrypt(label, part.content()).bytes).puts;
 }
 
+// An empty etcd cluster has the IDs of the previous one unless its initial-cluster-token differs, so a member that has
+// not started in it could join with the previous catalog, and win an election.
+void require_started_members(const CatalogOptions& options) {
+  constexpr Seconds kStartTimeout{10};
+  constexpr Seconds kPollInterval{0.2};
+  EtcdClient etcd(options.etcd, options.election_timeout);
+  for (const Stopwatch stopwatch;; sleep_for(kPollInterval, {})) {
+    const std::vector<std::string> peer_urls = etcd.list_unstarted_members();
+    if (peer_urls.empty()) return;
+    if (stopwatch.get_seconds() < kStartTimeout.count()) continue;
+    throw RefusedError(
+        "the etcd member with peer_url={} has never started in this cluster, and could bring back an old catalog: "
+        "start "
+        "it with an empty data directory, or remove it with `etcdctl member remove`",
+        peer_urls.front());
+  }
+}
+
 }  // namespace
 
 CatalogEntries read_catalog(const CatalogOptions& options) {
@@ -76,6 +94,7 @@ void fill_empty_catalog(const CatalogOptions& options, const CatalogEntries& ent
     leadership = election.try_campaign();
   }
   if (!leadership) throw RefusedError("catalog_prefix={} has a leader: stop all coordinators first", options.prefix);
+  require_started_members(options);
   try {
     EtcdCatalogStore(options, *leadership).restore(entries);
   } catch (const LeadershipLost& error) {

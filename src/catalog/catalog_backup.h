@@ -13,7 +13,8 @@ namespace pipesort::catalog {
 CatalogEntries read_catalog(const CatalogOptions& options);
 
 // Becomes leader and writes `entries`. A coordinator sees all of them or refuses the catalog. Throws RefusedError if
-// the catalog has a leader, or entries other than those of an interrupted call, and UnavailableError.
+// the catalog has a leader, or entries other than those of an interrupted call, or if an etcd member has never
+// started. Throws UnavailableError.
 void fill_empty_catalog(const CatalogOptions& options, const CatalogEntries& entries);
 
 // Replaces `path` atomically with an encrypted file of mode 0600. Throws IoError.

@@ -150,6 +150,16 @@ std::int64_t EtcdClient::get_revision() {
   return get_integer(gateway_.post("maintenance/status", Json::object()).at("header"), "revision");
 }
 
+std::vector<std::string> EtcdClient::list_unstarted_members() {
+  std::vector<std::string> peer_urls;
+  const Json response = gateway_.post("cluster/member/list", Json::object());
+  // A member publishes its client URLs when it starts.
+  for (const Json& member : response.at("members")) {
+    if (!member.contains("clientURLs")) peer_urls.push_back(member.at("peerURLs").at(0).get<std::string>());
+  }
+  return peer_urls;
+}
+
 void EtcdClient::compact(std::int64_t revision) {
   gateway_.post("kv/compaction", {{"revision", std::to_string(revision)}, {"physical", true}});
 }

@@ -69,6 +69,8 @@ class EtcdClient {
   // Returns quota-backend-bytes of the member that answered last.
   std::int64_t get_quota();
   std::int64_t get_revision();
+  // Returns the peer URLs of the members that have never started in this cluster.
+  std::vector<std::string> list_unstarted_members();
   // Discards the history below `revision`, and returns when its space is free. Throws RefusedError if it has been
   // discarded already.
   void compact(std::int64_t revision);

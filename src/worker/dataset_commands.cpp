@@ -36,6 +36,13 @@ void DatasetCommands::submit_command(const pb::DatasetCommand& command) {
   finish_part(*pending, /*has_succeeded=*/true);
 }
 
+void DatasetCommands::set_catalog_id(std::uint64_t catalog_id) {
+  const MutexLock lock(mutex_);
+  if (std::exchange(catalog_id_, catalog_id) == catalog_id) return;
+  for (std::uint32_t index = 0; index < disk_threads_.size(); ++index)
+    post_to_disk(index, [this, index](const std::stop_token&) { store_.get_directory(index).forget_deletions(); });
+}
+
 bool DatasetCommands::has_pending_publication(std::uint64_t dataset_id) const {
   return std::ranges::any_of(pending_commands_, [&](const std::shared_ptr<PendingCommand>& pending) {
     return pending->message.dataset_id() == dataset_id && pending->message.action() == pb::DatasetCommand::publish;

@@ -18,6 +18,9 @@ class DatasetCommands {
 
   // Does not block.
   void submit_command(const pb::DatasetCommand& command);
+  // A catalog with a new ID may have been restored with datasets that the previous one has deleted, so the disks accept
+  // writes to them again once the earlier commands are done.
+  void set_catalog_id(std::uint64_t catalog_id);
 
   // Runs `function` between two commands of the disk.
   void post_to_disk(std::size_t disk_index, ThreadPool::Function function) {
@@ -43,6 +46,7 @@ class DatasetCommands {
   const std::function<void(std::uint64_t)> on_settled_;
   Mutex mutex_;
   std::deque<std::shared_ptr<PendingCommand>> pending_commands_ GUARDED_BY(mutex_);
+  std::uint64_t catalog_id_ GUARDED_BY(mutex_) = 0;
   std::deque<ThreadPool> disk_threads_;
 };
 

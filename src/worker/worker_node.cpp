@@ -145,6 +145,7 @@ void WorkerNode::handle_message(pb::CoordinatorMessage message) {
     net::set_revocations(transport_, {times.begin(), times.end()});
   }
   peer_service_.handle_leader_message();
+  commands_.set_catalog_id(message.catalog_id());
   for (pb::TaskSpec& spec : *message.mutable_start_tasks()) {
     tasks_.start_task(std::move(spec), create_context(failure_timeout));
   }

@@ -158,3 +158,16 @@ def test_disks_that_were_replaced_before_the_backup_are_another_machine(start_cl
     restore_backup(cluster, tmp_path / "backup", worker_count=1)
     cluster.start()
     assert "undrain worker-1" in cluster.run("import", "raw", "--glob", "part-*", expected_exit_code=EXIT_FAILED).stderr
+
+
+def test_running_workers_repair_a_restored_dataset_that_they_have_deleted(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
+    cluster.put_bytes("data", RECORDS)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    cluster.kill_workers_and_wait(1)
+    cluster.run("rm", "data")
+    wait_until(lambda: not list(cluster.list_disks(0)[0].glob("data/*/*.dat")), "worker 0 has deleted its files")
+    restore_backup(cluster, tmp_path / "backup", worker_count=1)
+    cluster.start()
+    cluster.run("repair")
+    assert cluster.list_datasets()["data"]["health"] == "healthy"

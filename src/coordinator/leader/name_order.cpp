@@ -46,6 +46,12 @@ std::string make_attempt_entry(const std::string& attempt_id, const pb::JobRecor
   return fmt::format("{}/{:016x}", attempt_id, compute_command_fingerprint(record.status().request()));
 }
 
+// Up to release 0.4.1, contained_job_ids omits the ID of an attempt and a generated one. Only the header has that of
+// the latest sort.
+bool has_unlisted_sort_id(const pb::DatasetHeader& header) {
+  return header.requested_job_id().empty() && !header.key().empty();
+}
+
 }  // namespace
 
 void NameWriters::add_job(const pb::JobRecord& record) {
@@ -199,6 +205,7 @@ std::set<std::string> list_contained_job_ids(const DatasetRegistry& datasets, co
   for (const std::string& name : list_inputs(record.status().request().sort())) {
     const auto manifest = datasets.find_by_id(record.input_dataset_ids().at(name))->get_manifest();
     job_ids.insert(manifest->contained_job_ids().begin(), manifest->contained_job_ids().end());
+    if (has_unlisted_sort_id(manifest->header())) job_ids.insert(manifest->header().job_id());
   }
   job_ids.insert(get_requested_job_id(record));
   if (record.status().job_id() != get_requested_job_id(record))
@@ -210,7 +217,8 @@ void refuse_contained_job(const DatasetRegistry& datasets, const pb::JobRecord& 
   if (!record.status().request().has_sort()) return;
   const std::string& job_id = get_requested_job_id(record);
   const auto contains_records = [&](const pb::Manifest& manifest) {
-    return contains_job(manifest, job_id) || contains_job(manifest, make_attempt_entry(job_id, record));
+    return contains_job(manifest, job_id) || contains_job(manifest, make_attempt_entry(job_id, record)) ||
+           (has_unlisted_sort_id(manifest.header()) && manifest.header().job_id() == job_id);
   };
   const std::vector<std::string> inputs = list_inputs(record.status().request().sort());
   for (const std::string& name : inputs) {

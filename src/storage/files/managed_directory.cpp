@@ -439,6 +439,11 @@ void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_
     disk_.sync(disk_.open_file({.path = *changed_directory, .stop = stop}, io::File::open_directory), stop);
 }
 
+void ManagedDirectory::forget_deletions() {
+  const MutexLock lock(mutex_);
+  deleted_dataset_ids_.clear();
+}
+
 void ManagedDirectory::refuse_deleted_dataset(std::uint64_t dataset_id) const {
   if (is_deleted(dataset_id)) throw RefusedError("dataset_id={} has been deleted", format_id(dataset_id));
 }

@@ -41,8 +41,9 @@ class ManagedDirectory {
   // The same for the datasets that have gained a file or the published marker since the previous call.
   std::vector<pb::StoredDataset> take_changed_datasets();
   bool is_published(std::uint64_t dataset_id) const;
-  // Returns whether the dataset has been deleted since the process started.
+  // Returns whether the dataset has been deleted since the process started, and since forget_deletions().
   bool is_deleted(std::uint64_t dataset_id) const;
+  void forget_deletions();
 
   // Returns whether the disk has the complete file, damaged or not.
   bool contains_file(std::uint64_t dataset_id, std::uint64_t file_id) const;

@@ -1,6 +1,9 @@
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/leader/job_identity.h"
 #include "coordinator/simulation/cluster_test.h"
 #include "coordinator/store/catalog.h"
+#include "coordinator/store/stored_manifest.h"
 
 namespace pipesort::coordinator::simulation {
 namespace {
@@ -44,6 +47,52 @@ TEST_F(StoredJobTest, UnfinishedPutOfRelease041ReplacesAnEarlierDataset) {
   record.clear_replaced_dataset_id();
   entry.second = record.SerializeAsString();
   EXPECT_EQ(cluster_.wait_for_job("load").state(), pb::JobStatus::succeeded);
+}
+
+class MergeOfRelease041Test : public ClusterTest {
+ protected:
+  MergeOfRelease041Test() {
+    generate_input(/*replica_count=*/1);
+    cluster_.run_job(make_generate_request("feed", /*record_count=*/4, /*replica_count=*/1));
+  }
+
+  pb::JobStatus run_merge(const std::string& job_id) {
+    pb::JobRequest request = make_sort_request(job_id, "input", "input");
+    request.mutable_sort()->clear_input();
+    request.mutable_sort()->add_inputs("input");
+    request.mutable_sort()->add_inputs("feed");
+    request.mutable_sort()->set_replace(true);
+    return cluster_.run_job(request);
+  }
+
+  // Makes the next leader find what release 0.4.1 stores if "merge.2" is an attempt of "merge", and has been forgotten.
+  void store_as_release_041() {
+    pb::Manifest manifest = get_leader().get_manifest("input");
+    manifest.mutable_header()->clear_requested_job_id();
+    std::ranges::replace(*manifest.mutable_contained_job_ids(), std::string("merge.2"), std::string("merge"));
+    cluster_.stop_leader(0);
+    cluster_.store.entries.at(make_catalog_key(kDatasetPrefix, manifest.header().dataset_id())) =
+        pack_manifest(manifest).SerializeAsString();
+    cluster_.store.forget_job("merge.2");
+    cluster_.run_until("a leader is elected", [this] { return cluster_.has_leader(); });
+  }
+};
+
+TEST_F(MergeOfRelease041Test, LatestIsRefusedUnderTheIdOfItsAttempt) {
+  ASSERT_EQ(run_merge("merge.2").state(), pb::JobStatus::succeeded);
+  store_as_release_041();
+  EXPECT_THROW(run_merge("merge.2"), RefusedError);
+  ASSERT_EQ(run_merge("later").state(), pb::JobStatus::succeeded);
+  EXPECT_THROW(run_merge("merge.2"), RefusedError);
+}
+
+// An expected failure: nothing that release 0.4.1 has stored shows the ID.
+TEST_F(MergeOfRelease041Test, EarlierOneIsRefusedUnderTheIdOfItsAttempt) {
+  ASSERT_EQ(run_merge("merge.2").state(), pb::JobStatus::succeeded);
+  ASSERT_EQ(run_merge("later").state(), pb::JobStatus::succeeded);
+  store_as_release_041();
+  const auto repeat_merge = [this] { EXPECT_THROW(run_merge("merge.2"), RefusedError); };
+  EXPECT_NONFATAL_FAILURE(repeat_merge(), "it throws nothing");
 }
 
 class QueuedMergeTest : public ClusterTest {

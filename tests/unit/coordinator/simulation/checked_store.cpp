@@ -35,6 +35,11 @@ const pb::JobRecord* CheckedStore::find_job(const std::string& job_id) const {
   return entry == jobs_.end() ? nullptr : &entry->second;
 }
 
+void CheckedStore::forget_job(const std::string& job_id) {
+  entries.erase(make_catalog_key(kJobPrefix, job_id));
+  jobs_.erase(job_id);
+}
+
 void CheckedStore::commit(const catalog::CatalogEntries& puts, const std::vector<std::string>& deletes) {
   const bool fails = commits_until_failure && (*commits_until_failure)-- == 0;
   if (fails) commits_until_failure.reset();

@@ -21,6 +21,8 @@ class CheckedStore final : public catalog::CatalogStore {
 
   // Returns null for a job that was never committed.
   const pb::JobRecord* find_job(const std::string& job_id) const;
+  // Erases a finished job, so that its ID can be used again.
+  void forget_job(const std::string& job_id);
 
   catalog::CatalogEntries entries;
   // The commit after this many more throws LeadershipLost, and takes effect or not at random.
