@@ -15,6 +15,7 @@ from harness.backups import restore_under_new_prefix, run_catalog_command, run_j
 from harness.clients import NamedClient
 from harness.mounts import mount_cluster, read_partitions, requires_fuse, start_mount
 from harness.records import assert_same_records, make_records
+from harness.stored_files import get_node_index, list_locations, set_repair_delay, wait_for_repair_job
 from harness.waiting import wait_until
 
 pytestmark = requires_fuse
@@ -46,6 +47,26 @@ def test_open_file_follows_a_drain_although_its_name_is_replaced(start_cluster, 
         for command in commands:
             cluster.run(*command)
         cluster.kill("worker", 1)
+        assert_same_records(read_uncached(files), RECORDS)
+
+
+@pytest.mark.parametrize("is_automatic", [False, True])
+def test_open_file_of_a_removed_dataset_outlasts_two_losses_with_a_repair_between(
+    start_cluster, tmp_path, is_automatic
+):
+    cluster = start_cluster(nodes=4, disks=1, failure_timeout="3s")
+    set_repair_delay(cluster, "1s" if is_automatic else "1h")
+    cluster.put_bytes("data", RECORDS)
+    first_index, second_index = map(get_node_index, list_locations(cluster)[0])
+    with mount_cluster(cluster, tmp_path) as mount:
+        files = open_partitions(mount / "data")
+        cluster.run("rm", "data")
+        cluster.kill_workers_and_wait(first_index)
+        if is_automatic:
+            cluster.run("wait", wait_for_repair_job(cluster))
+        else:
+            cluster.run("repair")
+        cluster.kill_workers_and_wait(second_index)
         assert_same_records(read_uncached(files), RECORDS)
 
 

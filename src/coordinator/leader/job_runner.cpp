@@ -50,11 +50,14 @@ bool is_import_awaiting_release(const JobRunner& job) {
          job.get_space_ledger().get_second_replica_usage()->is_release_pending(job.get_seconds());
 }
 
-// The readers of a generation that has lost its name must still outlast a draining worker.
+// The readers of a generation that has lost its name must still outlast a draining or lost worker.
 bool is_maintained(const ClusterState& cluster, const DatasetPin& dataset) {
-  const std::string& name = dataset->get_header().name();
-  return (cluster.datasets.has_name(name) && cluster.datasets.get_by_name(name) == dataset) ||
-         !dataset->get_condition(cluster.membership).needed_draining_workers.empty();
+  // Those of the registry and of the caller.
+  constexpr int kUnusedReferenceCount = 2;
+  if (!cluster.datasets.is_retired(dataset->get_id())) return true;
+  const bool has_reader = dataset.use_count() > kUnusedReferenceCount;
+  const DatasetCondition& condition = dataset->get_condition(cluster.membership);
+  return !condition.needed_draining_workers.empty() || (has_reader && condition.is_repairable);
 }
 
 }  // namespace

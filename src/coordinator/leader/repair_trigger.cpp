@@ -53,7 +53,8 @@ void RepairTrigger::check_datasets(bool may_submit) {
   for (const DatasetPin& dataset : cluster_.datasets.list_all()) {
     const DatasetCondition& condition = dataset->get_recent_condition(cluster_.membership);
     if (!condition.is_repairable && !condition.has_bad_replica) continue;
-    if (cluster_.datasets.is_retired(dataset->get_id()) && condition.needed_draining_workers.empty()) continue;
+    const bool is_needed_without_name = condition.is_repairable || !condition.needed_draining_workers.empty();
+    if (cluster_.datasets.is_retired(dataset->get_id()) && !is_needed_without_name) continue;
     RepairNeed& need = needs_[dataset->get_id()] = previous_needs[dataset->get_id()];
     if (need.attempt_count > 0 && !may_submit) continue;
     const bool is_recheck = need.attempt_count > 0 && !condition.is_repairable;
