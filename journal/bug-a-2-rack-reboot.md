@@ -19,4 +19,4 @@ tester showed that one dead worker of 17 then failed every merge, so only the li
 afterwards.
 
 **Tests.** `test_history_survives_a_rack_although_racks_have_rebooted_during_its_merge` in test_racks.py, which fails on
-0.4.1.
+0.4.1. With one rack left, its replacement has no narrow groups, and must be encoded before the commit.
