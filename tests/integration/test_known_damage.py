@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from harness.api import Api
 from harness.backups import restore_under_new_prefix, run_catalog_command
 from harness.corruption import create_mapped_file, flip_byte
 from harness.disk_images import use_disk_images
@@ -145,6 +146,20 @@ def test_repair_combines_replicas_whose_bad_sectors_fail_the_same_request(cluste
     cluster.run("verify", "data")
     assert "replicas_restored" in cluster.run_json("repair")["counters"]
     assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+def test_new_leader_counts_the_damage_that_its_catalog_already_has(cluster):
+    cluster.put_bytes("data", make_records(1000))
+    location = list_locations(cluster)[0][0]
+    flip_byte(location["path"], 7)
+    cluster.get_bytes("data")
+    wait_until(lambda: get_condition(cluster)[0] == "degraded", "the bad block is known")
+    # This commits the worker's record.
+    for command in ("drain", "undrain"):
+        cluster.run("nodes", command, location["worker"])
+    cluster.restart("coordinator", 0)
+    metric = 'pipesort_events_total{kind="corruption_found"}'
+    wait_until(lambda: Api(cluster).get_metrics().get(metric) == 1, "the new leader counts the bad block", 30)
 
 
 def test_restore_does_not_mark_a_replica_that_was_repaired_after_the_backup(start_cluster, tmp_path):

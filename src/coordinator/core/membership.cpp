@@ -72,6 +72,7 @@ Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& rec
     for (const pb::DamagedFile& file : record.damaged_files()) {
       worker.bad_file_ids.insert(file.file_id());
       worker.damaged_files[file.file_id()] = file;
+      sessions_[record.name()].unreported_damage_ids.insert(file.file_id());
     }
     if (record.is_live()) awaited_names_.insert(record.name());
     if (record.is_live() || record.is_missing()) missing_names_.insert(record.name());
@@ -476,7 +477,7 @@ bool Membership::record_damage(const std::string& name, const pb::DamagedFile& f
   const auto [entry, is_new] = worker.damaged_files.try_emplace(file.file_id());
   // A worker with a full or read-only disk reports only the ranges that it has met since its start.
   entry->second = storage::merge_damaged_ranges(file, entry->second);
-  return is_new;
+  return sessions_.at(name).unreported_damage_ids.erase(file.file_id()) > 0 || is_new;
 }
 
 void Membership::record_import_failure(const std::string& name, const pb::FileResult& result) {

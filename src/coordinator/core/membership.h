@@ -82,7 +82,8 @@ class Membership {
   void set_active_leases(pb::ActiveLeases leases);
 
   void set_replica_bad(const std::string& name, std::uint64_t file_id, bool is_bad);
-  // Marks the replica bad, and adds the ranges to its known ones. Returns whether no damage of it was known.
+  // Marks the replica bad, and adds the ranges to its known ones. Returns whether this is its first report to this
+  // leader.
   bool record_damage(const std::string& name, const pb::DamagedFile& file);
   // Records why an imported replica that is marked bad cannot be read. The worker must be known.
   void record_import_failure(const std::string& name, const pb::FileResult& result);
@@ -107,6 +108,8 @@ class Membership {
     bool has_current_names = false;
     bool has_standby = false;
     std::uint64_t membership_id = 0;
+    // The damaged files in the catalog that the worker has not reported to this leader.
+    std::set<std::uint64_t> unreported_damage_ids;
 
     void supersede_incarnation(std::uint64_t incarnation);
   };
