@@ -28,3 +28,21 @@ def test_verify_compares_the_order_of_the_records_however_they_are_stored(cluste
     cluster.run("verify", "output", "--input", "joined")
     swapped = cluster.run("verify", "output", "--input", "new", "--input", "old", expected_exit_code=EXIT_FAILED)
     assert "another order" in swapped.stderr
+
+
+def test_verify_accepts_an_input_that_differs_only_by_sorts_with_the_same_key(cluster):
+    cluster.put_bytes("raw", make_records_with_ties(10_000))
+    cluster.run("sort", "raw", "sorted")
+    cluster.run("sort", "sorted", "again")
+    cluster.run("sort", "again", "indirect", "--unique", "first")
+    cluster.run("sort", "raw", "direct", "--unique", "first")
+    for output, source in (("indirect", "raw"), ("indirect", "sorted"), ("direct", "again")):
+        cluster.run("verify", output, "--input", source)
+
+
+def test_sort_by_another_key_changes_the_order_for_verify(cluster):
+    cluster.put_bytes("raw", b"".join(RECORDS), "--record-format", "binary")
+    cluster.run("sort", "raw", "reversed", "--key", "10:1:desc")
+    for output, source, other in (("indirect", "reversed", "raw"), ("direct", "raw", "reversed")):
+        cluster.run("sort", source, output, "--key", "0:10", "--unique", "first")
+        assert "another order" in cluster.run("verify", output, "--input", other, expected_exit_code=EXIT_FAILED).stderr

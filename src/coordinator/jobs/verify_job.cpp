@@ -6,6 +6,7 @@
 
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/dataset_scan.h"
+#include "storage/files/manifest_layout.h"
 #include "util/request_lists.h"
 
 namespace pipesort::coordinator {
@@ -155,6 +156,11 @@ class VerifyJob final : public Job {
       return context_.add_event("order_not_checked", subject_ + " is from a release that stored no order of its input");
     }
     if (input_tally.ordinal_hash == dataset_->input_ordinal_hash()) return;
+    std::vector<std::uint64_t> hashes;
+    if (inputs_.size() == 1) hashes = storage::list_equivalent_ordinal_hashes(*inputs_[0], dataset_->header().key());
+    hashes.push_back(input_tally.ordinal_hash);
+    const auto& sorted_hashes = dataset_->equivalent_ordinal_hashes();
+    if (std::ranges::find_first_of(hashes, sorted_hashes) != hashes.end()) return;
     throw ProofError("{} was sorted from the records of {} in another order, so unique={} may have kept other records",
                      subject_, input_subject_, pb::UniqueMode_Name(dataset_->header().unique()));
   }

@@ -3,9 +3,12 @@
 #include "coordinator/sort/unique_keys.h"
 #include "record/order_checker.h"
 #include "sort/partition/key_range.h"
+#include "storage/files/manifest_layout.h"
 
 namespace pipesort::coordinator {
 namespace {
+
+constexpr int kMaxOrdinalHashCount = 8;
 
 std::string describe_tally(const record::Tally& tally) {
   return fmt::format("record_count={} checksum={} ordinal_hash={:x}", tally.record_count, tally.format_checksum(),
@@ -126,6 +129,14 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
   *header.mutable_key() = parameters.key;
   header.set_unique(parameters.unique);
   if (dropped_tally.record_count > 0) manifest.set_input_ordinal_hash(input_tally.ordinal_hash);
+  manifest.add_equivalent_ordinal_hashes(input_tally.ordinal_hash);
+  if (parameters.inputs.size() == 1) {
+    for (const std::uint64_t hash :
+         storage::list_equivalent_ordinal_hashes(*parameters.inputs[0].manifest, parameters.key)) {
+      if (manifest.equivalent_ordinal_hashes_size() < kMaxOrdinalHashCount)
+        manifest.add_equivalent_ordinal_hashes(hash);
+    }
+  }
   dropped_tally.ordinal_hash = 0;
   if (parameters.unique != pb::keep_all) *header.mutable_dropped_tally() = dropped_tally.to_message();
   header.set_replica_count(parameters.shape.output_replica_count);

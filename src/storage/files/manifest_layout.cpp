@@ -151,4 +151,13 @@ std::filesystem::path get_managed_path(const std::filesystem::path& disk_directo
   return get_dataset_directory(disk_directory, dataset_id) / (format_id(file_id) + ".dat");
 }
 
+std::vector<std::uint64_t> list_equivalent_ordinal_hashes(const pb::Manifest& manifest,
+                                                          const record::KeyFieldMessages& key) {
+  if (manifest.header().dropped_tally().record_count() > 0 ||
+      record::convert_key_fields(manifest.header().key()) != record::convert_key_fields(key)) {
+    return {};
+  }
+  return {manifest.equivalent_ordinal_hashes().begin(), manifest.equivalent_ordinal_hashes().end()};
+}
+
 }  // namespace pipesort::storage

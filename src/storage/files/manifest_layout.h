@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "proto/dataset.pb.h"
+#include "record/key_field.h"
 #include "util/numeric.h"
 
 namespace pipesort::storage {
@@ -68,5 +69,9 @@ std::filesystem::path get_dataset_directory(const std::filesystem::path& disk_di
 // Returns DISK/data/<dataset id>/<file id>.dat.
 std::filesystem::path get_managed_path(const std::filesystem::path& disk_directory, std::uint64_t dataset_id,
                                        std::uint64_t file_id);
+
+// Returns the ordinal hashes of inputs that have the same records as `manifest`, and the same order for each `key`.
+std::vector<std::uint64_t> list_equivalent_ordinal_hashes(const pb::Manifest& manifest,
+                                                          const record::KeyFieldMessages& key);
 
 }  // namespace pipesort::storage
