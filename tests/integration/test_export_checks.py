@@ -90,16 +90,26 @@ def test_directory_of_a_running_spark_job_is_refused(cluster):
     assert "_temporary" in cluster.run("export", "data", "night", expected_exit_code=EXIT_REFUSED).stderr
 
 
-@pytest.mark.parametrize(
-    "is_absolute", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the paths may be equal"))]
-)
+@pytest.mark.parametrize("is_absolute", [False, True])
 def test_export_that_waits_for_input_delays_no_other_export(cluster, is_absolute):
     restart_with_roots(cluster, lambda _: [cluster.directory / "shared"])
     cluster.put_bytes("scratch", RECORDS, "--replicas", 1)
     cluster.kill_workers_and_wait(2)
     cluster.run("export", "scratch", cluster.directory / "shared/other" if is_absolute else "other", "--detach")
     cluster.run("unexport", ".", "--older-than", "7d", "--detach")
-    cluster.run("export", "data", "night", timeout_seconds=10 if is_absolute else 120)
+    cluster.run("export", "data", "night", timeout_seconds=120)
+
+
+def test_export_stays_behind_a_waiting_export_whose_absolute_path_may_be_its_own(cluster):
+    restart_with_roots(cluster, lambda _: [cluster.directory / "shared"])
+    cluster.put_bytes("scratch", RECORDS[100:], "--replicas", 1)
+    cluster.kill_workers_and_wait(2)
+    cluster.run("export", "scratch", cluster.directory / "shared/night", "--job-id", "first", "--detach")
+    cluster.run("export", "data", "night", "--replace", "--job-id", "second", "--detach")
+    cluster.start()
+    for job_id in ("first", "second"):
+        cluster.run("wait", job_id)
+    assert_same_records(read_export([cluster.directory / "shared/night"]), RECORDS)
 
 
 def start_worker_and_wait_for_removal(cluster, directory):

@@ -49,6 +49,15 @@ bool have_same_name(const std::filesystem::path& first_prefix, const std::filesy
   return first_prefix.parent_path().filename() == second_prefix.parent_path().filename();
 }
 
+// Returns whether one prefix is absolute, and lacks the first component of the other. They are then equal only through
+// a symbolic link.
+bool are_in_other_directories(const std::string& first_prefix, const std::string& second_prefix) {
+  if (first_prefix.starts_with('/') == second_prefix.starts_with('/')) return false;
+  const std::string& absolute = first_prefix.starts_with('/') ? first_prefix : second_prefix;
+  const std::string& relative = first_prefix.starts_with('/') ? second_prefix : first_prefix;
+  return absolute.find('/' + relative.substr(0, relative.find('/') + 1)) == std::string::npos;
+}
+
 bool would_miss_deadline(const pb::JobStatus& status) {
   const double deadline_seconds = status.request().deadline_seconds();
   return status.elapsed_seconds() + kForecastMargin * status.remaining_seconds() >
@@ -96,6 +105,8 @@ void JobScheduler::sort_by_rank() {
         // An export that has not begun is too recent for such an unexport in either order.
         const bool selects_by_age = later_job->get_request().unexport().older_than_seconds() > 0;
         if (selects_by_age && prefix != later_prefix && (*job)->is_waiting_for_input()) continue;
+        if ((*job)->is_waiting_for_input() && !may_be_removed && are_in_other_directories(prefix, later_prefix))
+          continue;
         earlier_exports_[later_job] = *job;
         rank = std::max(rank, ranks_.at(later_job));
       }
