@@ -1,7 +1,7 @@
 """An export root that is full, unreadable or unmounted, or that loses power, is taken for neither empty nor done."""
 
 import os
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import pytest
 
@@ -14,6 +14,7 @@ from harness.exports import (
     list_exported_files,
     make_exports_importable,
     read_export,
+    read_markers,
     restart_with_permission_checks,
     restart_with_roots,
     submit_blocked_export,
@@ -21,6 +22,7 @@ from harness.exports import (
 )
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
+from harness.small_disks import mount_tmpfs
 from harness.waiting import wait_until
 
 OLD_RECORDS, NEW_RECORDS = make_records(90_000, seed=1), make_records(70_000, seed=2)
@@ -295,3 +297,70 @@ def test_restored_catalog_keeps_the_cleanups_of_ended_jobs(cluster, tmp_path):
     run_catalog_command(cluster, "backup", tmp_path / "backup")
     restore_under_new_prefix(cluster, tmp_path / "backup")
     wait_until(lambda: not list_export_directories(cluster), "the worker has removed its part")
+
+
+def test_empty_export_fails_if_no_directory_gets_a_marker(cluster):
+    restart_with_permission_checks(cluster)
+    cluster.put_bytes("empty", b"")
+    directories = list_export_directories(cluster)
+    for directory in directories:
+        directory.chmod(0o555)
+    result = cluster.run("export", "empty", "night", "--replace", expected_exit_code=None)
+    for directory in directories:
+        directory.chmod(0o755)
+    assert result.exit_code == EXIT_FAILED and "no worker can write" in result.stderr
+    wait_for_export(cluster, OLD_RECORDS)
+
+
+def test_root_that_a_worker_may_not_enter_is_skipped(start_cluster):
+    cluster = start_cluster(nodes=2, disks=2)
+    restart_with_permission_checks(cluster)
+    cluster.put_bytes("old", OLD_RECORDS)
+    get_root(cluster).chmod(0)
+    counters = cluster.run_json("export", "old", "night")["counters"]
+    directories = [cluster.list_disks(0)[1] / "export/night", *list_export_directories(cluster, node_pattern="1")]
+    assert "export_root_skipped" in counters
+    assert_same_records(read_export(directories), OLD_RECORDS)
+    cluster.run("unexport", "night", expected_exit_code=EXIT_FAILED)
+    get_root(cluster).chmod(0o755)
+    assert not any(directory.exists() for directory in directories)
+
+
+@contextmanager
+def export_to_small_root(cluster, root):
+    """Yields the export's directory. Its root then has room for the file of `new` and _INCOMPLETE, but no _SUCCESS."""
+    page_size = os.sysconf("SC_PAGESIZE")
+    cluster.put_bytes("old", OLD_RECORDS[:100_000])
+    cluster.put_bytes("new", make_records(page_size))
+    with mount_tmpfs(root, 16 << 20):
+        try:
+            restart_with_roots(cluster, lambda _: [root])
+            cluster.run("export", "old", "night")
+            (root / "filler").write_bytes(bytes((os.statvfs(root).f_bavail - 101) * page_size))
+            yield root / "night"
+        finally:
+            cluster.stop()
+
+
+def fail_replacement_after_publication(cluster, directory):
+    assert cluster.run(*REPLACEMENT, expected_exit_code=None).exit_code in (EXIT_FAILED, EXIT_REFUSED)
+    assert "complete" in cluster.run_json("status", "job", expected_exit_code=None)["phases"]
+    wait_until(lambda: find_export_error([directory]) is None, "the old export is restored", 30)
+    assert_same_records(read_export([directory]), OLD_RECORDS[:100_000])
+
+
+def test_rollback_needs_no_free_block_and_changes_the_ctime_of_the_marker(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, disks=1, threads=1)
+    with export_to_small_root(cluster, tmp_path / "root") as directory:
+        ctime_ns = (directory / "_SUCCESS").stat().st_ctime_ns
+        fail_replacement_after_publication(cluster, directory)
+        assert (directory / "_SUCCESS").stat().st_ctime_ns != ctime_ns
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the attempt identifies the restored export")
+def test_consumer_that_compares_only_the_attempt_notices_a_rollback(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, disks=1, threads=1)
+    with export_to_small_root(cluster, tmp_path / "root") as directory:
+        attempt = read_markers([directory])[directory]["attempt"]
+        fail_replacement_after_publication(cluster, directory)
+        assert read_markers([directory])[directory]["attempt"] != attempt

@@ -174,6 +174,14 @@ class ExportJob final : public Job {
   void write_markers(const TaskOutcomes& /*outcomes*/) { run_step(pb::ExportTask::complete, &ExportJob::finish); }
 
   void finish(const TaskOutcomes& outcomes) {
+    // An empty dataset has no file whose write would have failed.
+    const auto has_marker = [](const TaskOutcomes::value_type& entry) {
+      return !entry.second.report.dataset_result().export_ids().empty();
+    };
+    if (std::ranges::none_of(outcomes, has_marker)) {
+      throw Error(ErrorCode::kFailed, "no worker can write directory={} below any of its export_roots",
+                  task_.directory());
+    }
     ledger_.stage_success(context_.get_job_id(), list_completed_workers(outcomes), inspected_parts_);
     ledger_.get_holders().stage_export(task_, list_export_parts(outcomes));
     context_.succeed();

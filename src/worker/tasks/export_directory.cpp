@@ -367,7 +367,12 @@ void ExportDirectory::restore_latest_backup() const {
       link_file(backup_path, staging_path_, name);
       publish_file(name);
     };
-    mark_incomplete();
+    try {
+      mark_incomplete();
+    } catch (const io::NoSpaceError&) {
+      // The failed attempt's own _INCOMPLETE covers the same files.
+      if (io::is_present(path_ / kCompleteMarkerName) || !io::is_present(path_ / kIncompleteMarkerName)) throw;
+    }
     remove_files();
     for (const std::string& name : list_names(backup_path)) {
       if (is_export_file_name(name) && io::get_entry_type(backup_path / name) == S_IFREG) restore_file(name);
@@ -462,6 +467,7 @@ pb::DatasetTaskResult ExportDirectory::complete() const {
   remove_entry(kIncompleteMarkerName);
   release();
   pb::DatasetTaskResult result;
+  result.add_export_ids(get_export_id(marker));
   if (!marker.file_names().empty()) result.add_export_part_ids(get_export_part_id(marker));
   return result;
 }

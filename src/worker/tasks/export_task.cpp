@@ -78,6 +78,9 @@ class ExportStep {
           throw IoError("{} is missing, or lies on a failed disk", root.string());
         }
         context.require_mounted_root(calls_, root);
+        // It throws for a root in which no name can be looked up.
+        if (const fs::path path = root / task_.directory(); storage::is_within_directory(path, root))
+          resolve_existing_prefix(path);
         roots.push_back(root);
       } catch (const IoError& error) {
         if (may_hold_directory(root)) record_skip(error.what());
