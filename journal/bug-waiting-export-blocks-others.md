@@ -7,7 +7,8 @@
 **Cause.** Jobs on overlapping directories keep their order, and `.` overlaps all.
 
 **Fix.** An `unexport` by age does not wait for such an export in another directory, which is too recent for it in either
-order. A relative path still waits for an absolute one, because only the workers know whether they are equal.
+order. Nor does a job with a relative path wait for such an export to an absolute one, or vice versa, unless the absolute
+path contains the first component of the other. If they meet through a symbolic link, the workers refuse the earlier job.
 
 **Cost.** The `unexport` can remove an old export that the waiting one was to replace.
 
