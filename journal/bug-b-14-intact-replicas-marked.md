@@ -14,6 +14,10 @@ repair reads the marked replicas, and clears the marks of intact ones (`replicas
 
 Wrong parity has valid checksums and would be cleared too, so such a file leaves the manifest instead.
 
+An independent tester of the operator's tools later found that imported files were left out: one transient `EIO` made an
+import `unavailable` until its worker restarted. A repair now also reads an imported file with a recorded bad sector
+(`test_repair_clears_the_mark_of_an_imported_file_whose_bad_sector_has_recovered`).
+
 **Cost.** A repair reads each damaged replica once before it replaces it.
 
 **Tests.** `test_disks_are_reordered_while_a_job_reads_them` in test_moved_disks.py,

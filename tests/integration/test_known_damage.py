@@ -148,6 +148,31 @@ def test_repair_combines_replicas_whose_bad_sectors_fail_the_same_request(cluste
     assert_same_records(cluster.get_bytes("data"), RECORDS)
 
 
+@pytest.mark.parametrize("is_automatic", [False, True])
+@pytest.mark.parametrize("records", [make_records(20_000), (b"x" * 99 + b"\n") * 20_000], ids=["binary", "lines"])
+def test_repair_clears_the_mark_of_an_imported_file_whose_bad_sector_has_recovered(cluster, records, is_automatic):
+    cluster.write_import_file(0, 0, "part", records)
+    cluster.run("import", "data", "--glob", "part")
+    emulation_path = cluster.list_disks(0)[0] / "emulation.toml"
+    emulation = emulation_path.read_text()
+    emulation_path.write_text(emulation + 'unreadable_file = "part"\nunreadable_offset = 1900000\n')
+    cluster.restart("worker", 0)
+    cluster.run("get", "data", "-", expected_exit_code=EXIT_FAILED)
+    wait_until(lambda: get_condition(cluster)[0] == "unavailable", "the bad sector is known")
+    cluster.run("repair", expected_exit_code=EXIT_FAILED)
+    assert get_condition(cluster)[0] == "unavailable"
+    emulation_path.with_suffix(".new").write_text(emulation)
+    emulation_path.with_suffix(".new").rename(emulation_path)
+    wait_until(lambda: cluster.run("get", "data", "-", expected_exit_code=None).exit_code == 0, "the sector recovers")
+    if is_automatic:
+        set_repair_delay(cluster, "1s")
+        wait_until(lambda: get_condition(cluster)[0] == "healthy", "a repair has read the file")
+    else:
+        cluster.run("repair")
+    assert get_condition(cluster) == ("healthy", 0)
+    cluster.run("sort", "data", "sorted")
+
+
 def test_new_leader_counts_the_damage_that_its_catalog_already_has(cluster):
     cluster.put_bytes("data", make_records(1000))
     location = list_locations(cluster)[0][0]

@@ -27,7 +27,7 @@ void add_file_condition(const pb::DataFile& file, const ReplicationTarget& targe
     // A replica that is unusable now may be the only copy.
     if (is_draining) condition.needed_draining_workers.insert(replica.worker());
     if (!is_replica_present(presence, file.id(), replica)) {
-      condition.has_bad_replica |= !replica.has_imported() && is_disk_reachable(workers, replica);
+      condition.has_bad_replica |= can_scrub_replica(workers, file.id(), replica);
       condition.has_unreachable_replica |= !is_disk_reachable(workers, replica);
       continue;
     }

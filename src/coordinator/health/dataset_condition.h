@@ -21,7 +21,7 @@ struct DatasetCondition {
   bool is_repairable = false;
   // It is repairable although every listed replica is present, so no worker that returns would restore its parity.
   bool needs_encoding = false;
-  // A managed replica on a working disk is marked as bad. A repair reads it again, and may find it intact.
+  // A replica for which can_scrub_replica() holds is marked as bad. A repair reads it again, and may find it intact.
   bool has_bad_replica = false;
   // A listed replica is on a worker that is down, or on a failed disk.
   bool has_unreachable_replica = false;

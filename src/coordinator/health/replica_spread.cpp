@@ -25,6 +25,11 @@ bool is_disk_reachable(const WorkerMap& workers, const pb::Replica& replica) {
   return holder != workers.end() && holder->second.is_live && holder->second.is_disk_usable(replica.disk_index());
 }
 
+bool can_scrub_replica(const WorkerMap& workers, std::uint64_t file_id, const pb::Replica& replica) {
+  return is_disk_reachable(workers, replica) &&
+         (!replica.has_imported() || find_replica_damage(workers, file_id, replica) != nullptr);
+}
+
 bool is_holder_draining(const WorkerMap& workers, const pb::Replica& replica) {
   const auto holder = workers.find(replica.worker());
   return holder != workers.end() && holder->second.is_draining;

@@ -14,6 +14,8 @@ enum class DrainPolicy : std::uint8_t { kKeep, kVacate };
 
 // Returns whether the replica's worker is live and its disk usable, even if the file is known to be bad.
 bool is_disk_reachable(const WorkerMap& workers, const pb::Replica& replica);
+// Returns whether its disk is reachable, and it is managed, or is imported and a read has met a bad sector in it.
+bool can_scrub_replica(const WorkerMap& workers, std::uint64_t file_id, const pb::Replica& replica);
 bool is_holder_draining(const WorkerMap& workers, const pb::Replica& replica);
 
 // The failure domains and racks of some replicas of one file.

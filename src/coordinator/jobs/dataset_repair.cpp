@@ -133,7 +133,7 @@ bool DatasetRepair::start_scrub() {
   const WorkerMap& workers = context_.get_workers();
   TaskSpecs specs =
       plan_confirmations(*manifest_, /*scrub=*/true, [&](std::uint64_t file_id, const pb::Replica& replica) {
-        return !replica.has_imported() && is_disk_reachable(workers, replica) &&
+        return can_scrub_replica(workers, file_id, replica) &&
                (should_scrub_ || !is_replica_usable(workers, file_id, replica)) &&
                !scrubbed_replicas_.contains({replica.worker(), file_id});
       });

@@ -11,6 +11,13 @@ namespace {
 
 using ConfirmedFiles = std::vector<const pb::DataFile*>;
 
+bool has_recorded_damage(TaskRun& run, const pb::DataFile& file) {
+  return run.get_context()
+      .storage.store->get_directory(file.replicas(0).disk_index())
+      .get_damage_log()
+      .has_file(file.id());
+}
+
 // Records a failure of the replica. Returns whether it is there, damaged or not.
 bool confirm_file(TaskRun& run, const pb::DataFile& file, bool reports_damage, const std::stop_token& stop) {
   try {
@@ -30,14 +37,16 @@ bool scrub_file(TaskRun& run, storage::PartitionReader::Options options, pb::Dat
   const storage::StorageContext& context = run.get_context().storage;
   storage::ManagedDirectory& directory = context.store->get_directory(file.replicas(0).disk_index());
   bool is_intact = true;
-  // Blocks are not whole records, so the file is read as one of single bytes.
-  file.set_record_count(file.record_count() * std::exchange(options.record_size, 1));
+  // Blocks are not whole records, so a managed file is read as one of single bytes. An imported one is damaged as a
+  // whole.
+  if (!file.replicas(0).has_imported())
+    file.set_record_count(file.record_count() * std::exchange(options.record_size, 1));
   while (options.first_record < file.record_count()) {
     try {
       storage::PartitionReader reader(context, options, storage::make_single_file_partition(file), {}, stop);
       while (const Buffer buffer = reader.read_next(stop)) {
         run.add_processed_bytes(buffer.size());
-        options.first_record += buffer.size();
+        options.first_record += buffer.size() / options.record_size;
       }
     } catch (const storage::BadReplicaError& error) {
       if (!error.is_damaged()) throw;
@@ -54,9 +63,7 @@ void scrub_files(TaskRun& run, const storage::PartitionReader::Options& options,
   for (const pb::DataFile* file : files) {
     try {
       const auto read_file = [&] { return scrub_file(run, options, *file, stop); };
-      storage::ManagedDirectory& directory =
-          run.get_context().storage.store->get_directory(file->replicas(0).disk_index());
-      if (directory.get_damage_log().has_file(file->id())) {
+      if (has_recorded_damage(run, *file)) {
         read_file();
       } else {
         run.run_scrub_check(storage::ScrubLog::Check::kBlocks, file->id(), read_file);
@@ -90,8 +97,8 @@ void run_confirm_task(TaskRun& run, const std::stop_token& stop) {
   for (const pb::DataFile& file : task.files()) {
     const pb::Replica& replica = file.replicas(0);
     throw_if_cancelled(stop);
-    // Imported files have no checksums.
-    const bool needs_scrub = task.scrub() && !replica.has_imported();
+    // Imported files have no checksums, so reading one can only show that a sector has become readable again.
+    const bool needs_scrub = task.scrub() && (!replica.has_imported() || has_recorded_damage(run, file));
     if (confirm_file(run, file, /*reports_damage=*/!needs_scrub, stop) && needs_scrub) {
       scrub_queues[replica.disk_index()].push_back(&file);
     }

@@ -1,5 +1,6 @@
 #include "storage/files/bad_sector_search.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
@@ -64,6 +65,12 @@ TEST(BadSectorSearchTest, FindsAContiguousRangeOrThreeBlocksExactly) {
        std::vector<BlockIndexes>{{4}, {9}, {1, 2}, {8, 9}, {0, 4, 9}, {1, 3, 7}, {2, 3, 4, 5, 6, 7}}) {
     EXPECT_EQ(search_bad_blocks(indexes), indexes);
   }
+}
+
+// An expected failure: the search ends at its fourth failed read.
+TEST(BadSectorSearchTest, FindsFourScatteredBlocksExactly) {
+  const BlockIndexes indexes = search_bad_blocks({0, 2, 6, 8});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(indexes, BlockIndexes({0, 2, 6, 8})), "Expected equality");
 }
 
 TEST(BadSectorSearchTest, UncheckedBlocksCountAsBad) {
