@@ -46,10 +46,10 @@ class SlowMemberTest : public ClusterTest, public testing::WithParamInterface<pb
     for (const auto& worker : cluster_.world.workers) worker->is_merge_paused = false;
   }
 
-  // Gives each disk `missing_bytes` less than a sort with two replicas needs there without one of the workers.
-  void set_space_for_three_workers(std::uint64_t missing_bytes) {
+  // Gives each disk `missing_bytes` less than `record_count` records with two replicas need there without one worker.
+  void set_space_for_three_workers(std::uint64_t missing_bytes, std::uint64_t record_count = kRecordCount) {
     // The reservation for two thirds of the records on three nodes covers a third on each, and no further loss.
-    const plan::SortShape shape{.record_count = kRecordCount * 2 / 3,
+    const plan::SortShape shape{.record_count = record_count * 2 / 3,
                                 .record_size = get_leader().get_manifest("input").header().record_size(),
                                 .output_replica_count = 2};
     const std::uint64_t bytes = plan::compute_space_reservation(shape, 3, 1.0 / 3).bytes;
@@ -136,7 +136,9 @@ TEST_P(SlowMemberTest, WorkerStaysIfTheOthersLackSpace) {
   submit_sort("sort", 2);
   set_space_for_three_workers(/*missing_bytes=*/1);
   run_without_merging_until_marked(1);
-  for (std::size_t index = 0; index < kWorkerCount; ++index) set_available_bytes(index, kMiB);
+  EXPECT_EQ(cluster_.counters["member_slow"], 0);
+  // The disks are still one byte short when the merge has written its last record.
+  set_space_for_three_workers(/*missing_bytes=*/1, /*record_count=*/0);
   EXPECT_EQ(get_counter(expect_success("sort"), "member_slow"), 0);
   EXPECT_TRUE(is_marked(1));
 }
