@@ -86,30 +86,37 @@ const io::Disk* find_missing_disk(const io::DiskSet& disks, const storage::RootC
   return find_failed_disk_of_root(disks, root);
 }
 
-std::vector<std::string> describe_unmounted_roots(const TaskRun& run, const storage::RootCalls& calls,
-                                                  const std::set<std::filesystem::path>& roots,
-                                                  const RootCallback& record_skip) {
-  std::vector<std::string> failures;
-  for (const std::filesystem::path& root : roots) {
-    try {
-      run.get_context().require_mounted_root(calls, root);
-    } catch (const IoError& error) {
-      if (record_skip) record_skip(root);
-      failures.emplace_back(error.what());
-    }
-  }
-  return failures;
-}
-
-void add_disk_failures(const TaskRun& run, const storage::RootCalls& calls, const RootCallback& record_skip,
-                       pb::DatasetTaskResult& result) {
+// Returns the roots whose disk has failed, and those of `entered_roots` whose volume is not mounted.
+std::set<std::filesystem::path> add_root_failures(const TaskRun& run, const storage::RootCalls& calls,
+                                                  const std::set<std::filesystem::path>& entered_roots,
+                                                  pb::DatasetTaskResult& result) {
+  std::set<std::filesystem::path> missing_roots;
   for (const std::filesystem::path& root : run.get_context().import_roots) {
     const io::Disk* disk = find_missing_disk(*run.get_context().disks, calls, root);
     if (disk == nullptr) continue;
-    if (record_skip) record_skip(root);
+    missing_roots.insert(root);
     result.add_import_root_failures(
         fmt::format("import root {:?} may lack files, because disk {:?} has failed or is not mounted", root.string(),
                     disk->get_directory().string()));
+  }
+  for (const std::filesystem::path& root : entered_roots) {
+    try {
+      run.get_context().require_mounted_root(calls, root);
+    } catch (const IoError& error) {
+      missing_roots.insert(root);
+      result.add_unmounted_root_failures(error.what());
+    }
+  }
+  return missing_roots;
+}
+
+// The mount point of a missing volume often has no permissions, so that nothing is written to it.
+void add_forbidden_directories(const std::set<std::filesystem::path>& directories,
+                               const std::set<std::filesystem::path>& missing_roots, pb::DatasetTaskResult& result) {
+  for (const std::filesystem::path& directory : directories) {
+    if (std::ranges::none_of(missing_roots, std::bind_front(storage::is_within_directory, directory))) {
+      result.add_forbidden_directories(directory / "");
+    }
   }
 }
 
@@ -199,12 +206,15 @@ void add_content_fingerprint(TaskRun& run, pb::ImportedFile& file, const std::st
   if (fingerprint) file.set_content_fingerprint(*fingerprint);
 }
 
+record::InputLayout get_input_layout(const pb::DatasetTaskSpec& spec) {
+  return {spec.record_size(), spec.list().header_bytes(), spec.list().trailer_bytes(), spec.list().record_format()};
+}
+
 }  // namespace
 
 void run_list_task(TaskRun& run, const std::stop_token& stop) {
   const pb::ListTask& task = run.get_spec().list();
-  const record::InputLayout layout{run.get_spec().record_size(), task.header_bytes(), task.trailer_bytes(),
-                                   task.record_format()};
+  const record::InputLayout layout = get_input_layout(run.get_spec());
   const storage::RootCalls& calls = run.get_context().storage.store->get_import_calls();
   Mutex mutex;
   const auto reserve_memory = [&](std::size_t size) {
@@ -221,16 +231,8 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   RootCallback record_skip;
   std::set<std::filesystem::path> forbidden_directories;
   RootCallback record_forbidden;
-  RootCallback record_missing;
   if (task.skips_unusable_roots()) {
     record_forbidden = [&](const std::filesystem::path& directory) { forbidden_directories.insert(directory); };
-    // The mount point of a missing volume often has no permissions, so that nothing is written to it.
-    record_missing = [&](const std::filesystem::path& root) {
-      record_skip(root);
-      std::erase_if(forbidden_directories, [&](const std::filesystem::path& directory) {
-        return storage::is_within_directory(directory, root);
-      });
-    };
     record_skip = [&](const std::filesystem::path& root) {
       const MutexLock lock(mutex);
       skipped_roots.insert(root);
@@ -285,11 +287,9 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     run_in_parallel(parts.size(), parts.size(), list_part, stop);
     for (std::string& part : parts) *result.mutable_serialized_listing() += std::string(std::move(part));
   }
-  add_disk_failures(run, calls, record_missing, result);
-  for (std::string& failure : describe_unmounted_roots(run, calls, entered_roots, record_missing)) {
-    result.add_unmounted_root_failures(std::move(failure));
-  }
-  for (const std::filesystem::path& directory : forbidden_directories) result.add_forbidden_directories(directory / "");
+  const std::set<std::filesystem::path> missing_roots = add_root_failures(run, calls, entered_roots, result);
+  if (record_skip) std::ranges::for_each(missing_roots, record_skip);
+  add_forbidden_directories(forbidden_directories, missing_roots, result);
   if (!skipped_roots.empty()) set_complete_roots(calls.get_roots(), skipped_roots, result);
   run.add_result(result);
 }
