@@ -35,6 +35,10 @@ cannot delete an export. A renewal also drops the tombstones and cleanups of eve
 The header has the version at the start of recent terms, so a snapshot cannot catch up across a second failover. That replaced
 an attempt to defer the increments, which a failover would have lost.
 
+A fifth tester revoked a token before any worker had registered, and in a catalog that had been restored since the snapshot. A
+revocation now always increments the version, and a worker that meets a restored catalog increments the versions of the earlier ones
+(`test_snapshot_revives_no_token_that_another_leader_has_revoked`). A return to the original catalog after a restore thus renews it.
+
 **Open.** If most workers have missed a revocation, and only they register, every message is the same as in a failover during the outage
 of the others. That cluster must free space, so the outdated workers delete their files. The other workers keep theirs, which a second
 restore of the snapshot lists again. `test_revoked_token_deletes_no_dataset` has an expected failure for it.

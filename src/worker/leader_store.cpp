@@ -84,6 +84,11 @@ void LeaderStore::set_worker_names(pb::WorkerNames names) {
   for (fs::path& directory : list_directories_()) outdated_directories_.insert(std::move(directory));
 }
 
+void LeaderStore::record_restore(std::uint64_t catalog_id) {
+  if (leaders_.contains(catalog_id)) return;
+  for (auto& [other_id, other] : leaders_) other.set_catalog_version(other.catalog_version() + 1);
+}
+
 bool LeaderStore::accept_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version) {
   const pb::StoredLeader& known = leaders_[catalog_id];
   if (leader_revision < known.leader_revision()) return false;

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness.api import Api, configure_coordinator
+from harness.api import Api, configure_coordinator, get_coordinator_config
 from harness.backups import copy_etcd_directory, run_catalog_command
 from harness.clients import NamedClient
 from harness.exports import list_export_directories, read_latest_export, submit_blocked_export
@@ -53,6 +53,31 @@ def create_revived_client(cluster, tmp_path):
     cluster.run("verify", "data")
     restore_snapshot_without_workers(cluster, tmp_path / "etcd")
     return client
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_snapshot_revives_no_token_that_another_leader_has_revoked(start_cluster, tmp_path, is_restored):
+    """That leader has a restored catalog, or no worker yet."""
+    cluster = start_cluster(nodes=2, disks=1)
+    cluster.put_bytes("data", RECORDS)
+    client = NamedClient(cluster, "writer", "former")
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    copy_etcd_directory(cluster, tmp_path / "etcd")
+    config = get_coordinator_config(cluster).read_text()
+    if is_restored:
+        restore_backup(cluster, tmp_path / "backup", worker_count=2)
+    else:
+        cluster.stop()
+        cluster.start_process("etcd", 0)
+        start_leader(cluster, worker_count=0)
+    cluster.run("credentials", "token", "revoke", "--name", "former")
+    cluster.start()
+    # The workers have stored the leader before they serve this read, which does not increment the version.
+    assert cluster.get_bytes("data") == RECORDS
+    get_coordinator_config(cluster).write_text(config)
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    cluster.start()
+    client.run("rm", "data", expected_exit_code=EXIT_REFUSED)
 
 
 def test_revived_token_lists_nothing_before_any_registration(start_cluster, tmp_path):

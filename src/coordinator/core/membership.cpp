@@ -434,7 +434,6 @@ void Membership::send(const std::string& name, pb::CoordinatorMessage& message) 
 }
 
 void Membership::stage_catalog_version() {
-  if (!has_any_registration_) return;
   const std::uint64_t version = term_.catalog_version + 1;
   pb::CatalogHeader header = make_catalog_header(term_.catalog_id, version);
   header.mutable_term_starts()->Add(term_.term_starts.begin(), term_.term_starts.end());

@@ -35,6 +35,7 @@ class Membership {
   bool is_awaiting_confirmation() const {
     return !missing_names_.empty() && (is_awaiting_workers() || !has_any_registration_);
   }
+  bool has_any_registration() const { return has_any_registration_; }
   bool is_awaited(const std::string& name) const { return awaited_names_.contains(name); }
   bool is_connected(const std::string& name) const;
   // Returns null if no worker has registered on `connection`.
@@ -69,8 +70,7 @@ class Membership {
   void send(const std::string& name, pb::CoordinatorMessage& message);
 
   // Increments the catalog's version with the next commit. Each later message tells it to a worker, which can then
-  // reveal a copy of etcd that lacks this commit. Does nothing until a worker has registered, lest such a copy catch up
-  // first.
+  // reveal a copy of etcd that lacks this commit.
   void stage_catalog_version();
   // Sends an empty message to all workers, for a commit that no other message follows.
   void announce_catalog_version();

@@ -42,14 +42,16 @@ TermState begin_term(catalog::CatalogStore& store, CoordinatorEnvironment& envir
 
 // If a worker knows a later leader or a later version of the catalog, either this leader has been deposed, and the
 // commit fails, or etcd has been restored from a snapshot. The next term then begins as after the restore of a backup.
-void end_term_if_outdated(TermState& term, catalog::CatalogStore& store, const pb::Registration& registration) {
+void end_term_if_outdated(TermState& term, catalog::CatalogStore& store, const pb::Registration& registration,
+                          bool has_any_registration) {
   const auto known = std::ranges::find(registration.known_leaders(), term.catalog_id, &pb::StoredLeader::catalog_id);
   if (known == registration.known_leaders().end()) return;
   // A snapshot may have caught up with the worker's version since it was restored.
   const auto next_term =
       std::ranges::upper_bound(term.term_starts, known->leader_revision(), {}, &pb::TermStart::leader_revision);
-  const std::uint64_t version =
-      next_term == term.term_starts.end() ? term.catalog_version : next_term->catalog_version();
+  const std::uint64_t announced_version =
+      has_any_registration ? term.catalog_version : term.term_starts.back().catalog_version();
+  const std::uint64_t version = next_term == term.term_starts.end() ? announced_version : next_term->catalog_version();
   if (known->leader_revision() <= term.leader_revision && known->catalog_version() <= version) return;
   commit_restored_catalog(store, term.environment.generate_id(), term.environment.get_unix_ms(),
                           /*min_outdated_revision=*/std::min(known->leader_revision() + 1, term.leader_revision));
@@ -173,7 +175,10 @@ Coordinator::~Coordinator() = default;
 
 void Coordinator::handle_worker_message(ConnectionId connection, const pb::WorkerMessage& message) {
   state_->begin_input();
-  if (message.has_registration()) end_term_if_outdated(state_->term, state_->catalog_store, message.registration());
+  if (message.has_registration()) {
+    end_term_if_outdated(state_->term, state_->catalog_store, message.registration(),
+                         state_->cluster.membership.has_any_registration());
+  }
   const bool was_awaiting_workers = state_->cluster.membership.is_awaiting_workers();
   const std::size_t worker_count = state_->cluster.membership.get_workers().size();
   apply_worker_message(state_->cluster, connection, message);

@@ -672,7 +672,8 @@ void JobRunner::stage_end(pb::JobStatus::State state) {
   final_record.clear_reserved_space();
   *final_record.mutable_status() = get_status();
   cluster_.history.stage_job(std::move(final_record));
-  cluster_.membership.stage_catalog_version();
+  // A snapshot must not catch up by the ends of its revived jobs.
+  if (cluster_.membership.has_any_registration()) cluster_.membership.stage_catalog_version();
   cluster_.membership.stage_changed_records();
   term_.catalog.run_after_commit([this, state] {
     term_.environment.notify_job_changed(get_job_id());
