@@ -8,7 +8,8 @@ import pytest
 from harness.corruption import create_mapped_file
 from harness.disk_images import use_disk_images
 from harness.exports import restart_with_permission_checks, restart_with_roots
-from harness.program import BINARY, EXIT_FAILED, EXIT_REFUSED
+from harness.mounts import mount_bindfs, requires_fuse
+from harness.program import BINARY, EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import make_records
 from harness.waiting import wait_until
 
@@ -119,3 +120,16 @@ def test_worker_imports_a_private_directory_with_a_capability(start_cluster):
     subprocess.run(["setpriv", *user, *capabilities, *command], check=True)
     cluster.run("import", "raw", "--glob", "night/*")
     assert cluster.get_bytes("raw") == RECORDS
+
+
+@requires_fuse
+def test_file_that_two_mounts_of_one_host_show_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1)
+    volume = tmp_path / "volume"
+    volume.mkdir()
+    (volume / "part").write_bytes(RECORDS)
+    with mount_bindfs(volume, tmp_path / "mount-0"), mount_bindfs(volume, tmp_path / "mount-1"):
+        restart_with_roots(cluster, lambda index: [tmp_path / f"mount-{index}"])
+        error = cluster.run("import", "raw", "--glob", "part", expected_exit_code=EXIT_INVALID_INPUT).stderr
+        assert "same file" in error
+        cluster.stop()

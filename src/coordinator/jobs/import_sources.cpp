@@ -27,9 +27,10 @@ class DuplicateDetector {
     const pb::ImportedFile& file = listed.file();
     std::vector<Entry>& entries = entries_[{file.inode(), file.size(), file.mtime_ns(), file.ctime_ns()}];
     for (const Entry& entry : entries) {
-      // Device IDs of a network file system differ between hosts.
-      const bool is_same_file = entry.host == host ? entry.listed->device_id() == listed.device_id()
-                                                   : get_file_name(*entry.listed) == get_file_name(listed);
+      // Device IDs of a network file system differ between hosts, and between its mounts.
+      const bool may_differ_in_device = entry.host != host || entry.listed->is_remote() || listed.is_remote();
+      const bool is_same_file = (entry.host == host && entry.listed->device_id() == listed.device_id()) ||
+                                (may_differ_in_device && get_file_name(*entry.listed) == get_file_name(listed));
       if (!is_same_file) continue;
       throw InvalidInputError("worker {} path {} and worker {} path {} are the same file, inode={}{}", entry.worker,
                               entry.listed->matched_path(), worker, listed.matched_path(), file.inode(),

@@ -1,3 +1,7 @@
+#include <linux/magic.h>
+#include <sys/sysmacros.h>
+
+#include <array>
 #include <set>
 
 #include "io/paths.h"
@@ -161,6 +165,14 @@ std::optional<pb::ListedFile> describe_unreadable_file(const storage::RootCalls&
   }
 }
 
+bool is_on_remote_file_system(const std::string& path) {
+  constexpr auto kTypes = std::to_array<std::uint32_t>(
+      {NFS_SUPER_MAGIC, FUSE_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC, CEPH_SUPER_MAGIC});
+  struct statfs status {};
+  if (io::get_file_system().statfs(path, status) != 0) io::throw_errno("stat", path);
+  return std::ranges::count(kTypes, static_cast<std::uint32_t>(status.f_type)) > 0;
+}
+
 pb::ListedFile inspect_match(const std::string& path, const pb::Replica& replica, const record::InputLayout& layout) {
   struct stat status {};
   if (io::get_file_system().stat(path, status) != 0) {
@@ -181,6 +193,7 @@ pb::ListedFile inspect_match(const std::string& path, const pb::Replica& replica
     lines.set_trailer_bytes(layout.trailer_bytes);
   }
   listed.set_device_id(status.st_dev);
+  listed.set_is_remote(major(status.st_dev) == 0 && is_on_remote_file_system(path));
   return listed;
 }
 
