@@ -31,6 +31,10 @@ class DiskImage:
         self.thaw_process = None
 
     def mount(self):
+        # The mount namespace of a concurrent test keeps a copy of the previous mount. While that holds the loop device,
+        # mount would return the same file system, which may have been shut down.
+        command = ["losetup", "--associated", self.image_path]
+        wait_until(lambda: not subprocess.check_output(command), "the loop device is detached", timeout_seconds=300)
         subprocess.run(["mount", "-o", "loop", self.image_path, self.mount_point], check=True)
 
     def unmount(self):
