@@ -37,7 +37,7 @@ an attempt to defer the increments, which a failover would have lost.
 
 A fifth tester revoked a token before any worker had registered, and in a catalog that had been restored since the snapshot. A
 revocation now always increments the version, and a worker that meets a restored catalog increments the versions of the earlier ones
-(`test_snapshot_revives_no_token_that_another_leader_has_revoked`). A return to the original catalog after a restore thus renews it.
+(`test_snapshot_revives_no_token_that_another_leader_has_revoked`).
 
 **Open.** If most workers have missed a revocation, and only they register, every message is the same as in a failover during the outage
 of the others. That cluster must free space, so the outdated workers delete their files. The other workers keep theirs, which a second

@@ -12,7 +12,13 @@ joined it, and won an election with its higher term.
 `catalog restore` cannot see the token, so it is refused while a member has never started in the cluster. A member that has started
 empty has no old data, and etcd rejects one that has been removed.
 
-**Cost.** One more step in a restore, and `member remove` for a host that is still down. The restore of an etcd snapshot does not
+The same tester restored under a new `catalog_prefix`, and started a coordinator with the old one. The workers moved to it at the next
+failover. A worker now stores the prefix of a restored catalog with the earlier catalogs, whose leaders refuse it unless they have that prefix.
+
+**Open.** That coordinator still answers an administrator from the old catalog, and accepts workers that have missed the restore. It learns
+nothing until a worker connects, and no fix was tried. Marking the old prefix in etcd would let a trial restore stop the live cluster.
+
+**Cost.** A return to the old prefix takes a backup and a restore. One more step in a restore, and `member remove` for a host that is still down. The restore of an etcd snapshot does not
 involve pipesort, so only the new token protects it.
 
-**Test.** `test_restore_etcd_members.py`.
+**Tests.** `test_restore_etcd_members.py`, `test_workers_do_not_return_to_the_prefix_before_a_restore`, and the expected failure after it.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "net/security/client_identity.h"
 #include "net/transport/delay_monitor.h"
 #include "net/transport/message.h"
 #include "util/concurrency/wait.h"
@@ -101,9 +100,7 @@ std::optional<std::string> ControlLink::apply_message(const std::string& address
     }
     return "the registration was refused";
   }
-  // A restore leaves its revocation of all names, which the response to a registration has.
-  if (message.revocations().revoked_unix_ms().contains(net::kAllClientNames))
-    leaders_.record_restore(message.catalog_id());
+  if (!message.restored_prefix().empty()) leaders_.record_restore(message.catalog_id(), message.restored_prefix());
   if (!leaders_.accept_leader(message.catalog_id(), message.leader_revision(), message.catalog_version())) {
     return fmt::format("leader_revision={} is below {}", message.leader_revision(),
                        leaders_.get_leaders().at(message.catalog_id()).leader_revision());

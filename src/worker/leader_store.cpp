@@ -43,6 +43,8 @@ LeaderStore::LeaderStore(DirectoryLister list_directories) : list_directories_(s
       merge_leader(leader.catalog_id(), leader.leader_revision(), leader.catalog_version());
       for (const pb::StoredLeader& other : leader.other_leaders()) {
         merge_leader(other.catalog_id(), other.leader_revision(), other.catalog_version());
+        if (!other.successor_prefix().empty())
+          leaders_.at(other.catalog_id()).set_successor_prefix(other.successor_prefix());
       }
     } catch (const Error& error) {
       spdlog::warn("stored_leader_ignored path={} error={}", quote_log_value(path.string()),
@@ -84,9 +86,12 @@ void LeaderStore::set_worker_names(pb::WorkerNames names) {
   for (fs::path& directory : list_directories_()) outdated_directories_.insert(std::move(directory));
 }
 
-void LeaderStore::record_restore(std::uint64_t catalog_id) {
+void LeaderStore::record_restore(std::uint64_t catalog_id, const std::string& catalog_prefix) {
   if (leaders_.contains(catalog_id)) return;
-  for (auto& [other_id, other] : leaders_) other.set_catalog_version(other.catalog_version() + 1);
+  for (auto& [other_id, other] : leaders_) {
+    other.set_catalog_version(other.catalog_version() + 1);
+    other.set_successor_prefix(catalog_prefix);
+  }
 }
 
 bool LeaderStore::accept_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version) {

@@ -30,8 +30,8 @@ class LeaderStore {
   bool accept_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version = 0);
 
   // Call it before accept_leader() for a restored catalog. The first call increments the versions of all other
-  // catalogs, so that a copy of etcd from before the restore is outdated.
-  void record_restore(std::uint64_t catalog_id);
+  // catalogs, so that a copy of etcd from before the restore is outdated, and sets their successor_prefix.
+  void record_restore(std::uint64_t catalog_id, const std::string& catalog_prefix);
 
   const pb::WorkerNames& get_worker_names() const { return worker_names_; }
   // The next calls of accept_leader() store them in the background.

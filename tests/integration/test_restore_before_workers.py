@@ -63,18 +63,20 @@ def test_snapshot_revives_no_token_that_another_leader_has_revoked(start_cluster
     client = NamedClient(cluster, "writer", "former")
     run_catalog_command(cluster, "backup", tmp_path / "backup")
     copy_etcd_directory(cluster, tmp_path / "etcd")
-    config = get_coordinator_config(cluster).read_text()
+    cluster.stop()
     if is_restored:
-        restore_backup(cluster, tmp_path / "backup", worker_count=2)
-    else:
-        cluster.stop()
-        cluster.start_process("etcd", 0)
-        start_leader(cluster, worker_count=0)
+        shutil.rmtree(cluster.directory / "etcd-0" / "data")
+    cluster.start_process("etcd", 0)
+    if is_restored:
+        wait_until(
+            lambda: not run_catalog_command(cluster, "restore", tmp_path / "backup", expected_exit_code=None).exit_code,
+            "the backup is restored",
+        )
+    start_leader(cluster, worker_count=0)
     cluster.run("credentials", "token", "revoke", "--name", "former")
     cluster.start()
     # The workers have stored the leader before they serve this read, which does not increment the version.
     assert cluster.get_bytes("data") == RECORDS
-    get_coordinator_config(cluster).write_text(config)
     restore_snapshot_without_workers(cluster, tmp_path / "etcd")
     cluster.start()
     client.run("rm", "data", expected_exit_code=EXIT_REFUSED)
@@ -196,3 +198,36 @@ def test_running_workers_repair_a_restored_dataset_that_they_have_deleted(start_
     cluster.start()
     cluster.run("repair")
     assert cluster.list_datasets()["data"]["health"] == "healthy"
+
+
+def start_leader_with_previous_prefix(cluster, tmp_path):
+    """The workers restart in between. Returns once the leader has refused both."""
+    cluster.put_bytes("data", RECORDS)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    config = get_coordinator_config(cluster).read_text()
+    restore_backup(cluster, tmp_path / "backup", worker_count=2)
+    cluster.put_bytes("later", RECORDS)
+    cluster.stop()
+    get_coordinator_config(cluster).write_text(config)
+    for role, index in [("etcd", 0), ("coordinator", 0), ("worker", 0), ("worker", 1)]:
+        cluster.start_process(role, index)
+    for index in range(2):
+        log_path = cluster.directory / f"worker-{index}" / "worker.log"
+        wait_until(lambda: "restored under catalog_prefix=/restored/" in log_path.read_text(), "the worker is refused")
+
+
+def test_workers_do_not_return_to_the_prefix_before_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1)
+    start_leader_with_previous_prefix(cluster, tmp_path)
+    assert [node["state"] for node in cluster.list_nodes().values()] == ["down", "down"]
+    cluster.kill("coordinator", 0)
+    configure_coordinator(cluster, catalog_prefix="/restored/")
+    start_leader(cluster, worker_count=2)
+    assert cluster.get_bytes("later") == RECORDS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leader without workers still serves an administrator")
+def test_leader_with_the_prefix_before_a_restore_lists_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1)
+    start_leader_with_previous_prefix(cluster, tmp_path)
+    assert Api(cluster).request("GET", "/v1/datasets").status == 503

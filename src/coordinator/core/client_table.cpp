@@ -21,6 +21,7 @@ pb::Revocations encode_revocations(const net::RevocationTimes& times) {
 ClientTable::ClientTable(TermState& term, Membership& membership, const std::vector<pb::ClientStatus>& records)
     : term_(term), membership_(membership) {
   for (const pb::ClientStatus& record : records) clients_[record.name()] = record;
+  if (is_catalog_restored()) membership_.mark_catalog_restored();
   membership_.set_revocations(encode_revocations(list_revocations()));
 }
 

@@ -101,6 +101,15 @@ const WorkerInfo* Membership::find_worker(ConnectionId connection) const {
   return entry == workers_by_connection_.end() ? nullptr : entry->second;
 }
 
+std::optional<std::string> Membership::find_successor_prefix(const pb::Registration& registration) const {
+  const auto known = std::ranges::find(registration.known_leaders(), term_.catalog_id, &pb::StoredLeader::catalog_id);
+  if (known == registration.known_leaders().end() || known->successor_prefix().empty() ||
+      known->successor_prefix() == term_.options.catalog_prefix) {
+    return std::nullopt;
+  }
+  return known->successor_prefix();
+}
+
 const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb::Registration& registration) {
   const std::string& name = registration.worker();
   validate_name("worker name", name);
@@ -110,6 +119,13 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   }
   if (!workers_.contains(name) && workers_.size() >= kMaxWorkerCount) {
     throw RefusedError("worker {} would exceed max_worker_count={}", name, kMaxWorkerCount);
+  }
+  if (const std::optional<std::string> prefix = find_successor_prefix(registration)) {
+    throw RefusedError(
+        "worker {} has left catalog_prefix={} for a catalog that was restored under catalog_prefix={}: configure that "
+        "on "
+        "this coordinator, or back this catalog up and restore it under a new prefix",
+        name, term_.options.catalog_prefix, *prefix);
   }
   if (!std::exchange(has_any_registration_, true)) {
     for (const std::string& awaited : awaited_names_) sessions_.at(awaited).received_seconds = term_.get_seconds();

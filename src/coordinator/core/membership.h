@@ -41,8 +41,11 @@ class Membership {
   // Returns null if no worker has registered on `connection`.
   const WorkerInfo* find_worker(ConnectionId connection) const;
 
+  // Returns the catalog_prefix of a restored catalog that the worker has joined since this one, if that prefix differs.
+  std::optional<std::string> find_successor_prefix(const pb::Registration& registration) const;
   // Makes the worker live, closes its previous connection, and answers the registration.
-  // Throws InvalidInputError if it is malformed, and RefusedError if another process may be running under that name.
+  // Throws InvalidInputError if it is malformed, and RefusedError if another process may be running under that name,
+  // or if find_successor_prefix() finds one.
   const WorkerInfo& register_worker(ConnectionId connection, const pb::Registration& registration);
   // Adds the unknown workers of another catalog as down, so that no import omits their files. For a restored catalog.
   // Skips those whose removal this catalog has recorded, unless they have joined again since.
@@ -76,6 +79,8 @@ class Membership {
   void announce_catalog_version();
   // Sends the names of all workers to those that lack them. The worker records must have been committed.
   void announce_worker_names();
+
+  void mark_catalog_restored() { permissions_.set_restored_prefix(term_.options.catalog_prefix); }
 
   // These send their argument to the connected workers, and to each that registers.
   void set_revocations(pb::Revocations revocations);
@@ -147,7 +152,7 @@ class Membership {
   std::set<MembershipKey> removed_workers_;
   std::set<std::string> changed_names_;
   std::vector<std::string> announced_names_;
-  // It has the revocations and the active leases.
+  // It has the revocations, the active leases and the restored_prefix.
   pb::CoordinatorMessage permissions_;
   double cluster_delay_seconds_ = 0;
   std::uint64_t version_ = 1;

@@ -175,7 +175,7 @@ Coordinator::~Coordinator() = default;
 
 void Coordinator::handle_worker_message(ConnectionId connection, const pb::WorkerMessage& message) {
   state_->begin_input();
-  if (message.has_registration()) {
+  if (message.has_registration() && !state_->cluster.membership.find_successor_prefix(message.registration())) {
     end_term_if_outdated(state_->term, state_->catalog_store, message.registration(),
                          state_->cluster.membership.has_any_registration());
   }

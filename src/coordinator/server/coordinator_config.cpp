@@ -67,6 +67,7 @@ CoordinatorConfig load_coordinator_config(const std::filesystem::path& path) {
   config.compaction_interval = Seconds(get_seconds(table, "compaction_interval", 0, 300));
   config.catalog.may_compact = config.compaction_interval.count() > 0;
   config.options = read_coordinator_options(table);
+  config.options.catalog_prefix = config.catalog.prefix;
   table.reject_unknown_keys();
   return config;
 }

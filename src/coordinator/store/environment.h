@@ -56,6 +56,7 @@ struct CoordinatorOptions {
   std::size_t max_finished_job_count = 1000;
   // Older tombstones are stored in batches.
   std::size_t max_tombstone_count = 10000;
+  std::string catalog_prefix = "/pipesort/";
 };
 
 }  // namespace pipesort::coordinator
