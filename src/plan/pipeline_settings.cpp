@@ -336,6 +336,11 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   }
   settings.run_memory_bytes = arena_bytes - reserved_bytes;
   settings.merge_extra_bytes = stage_bytes - merge_bytes;
+  // The early buffers are freed only after the sample, which therefore must not wait for their memory.
+  const std::size_t max_early_bytes =
+      stage_bytes - exchange_bytes + settings.run_memory_bytes - 2 * settings.get_sample_memory_bytes();
+  settings.early_chunk_buffers_per_disk =
+      std::min(settings.early_chunk_buffers_per_disk, max_early_bytes / disks.count / chunk_buffer_bytes);
   return settings;
 }
 

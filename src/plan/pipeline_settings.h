@@ -115,6 +115,9 @@ struct PipelineSettings {
   std::size_t merge_thread_count = 0;
   // Memory of the exchange stages that the merge may add to run_memory_bytes.
   std::size_t merge_extra_bytes = 0;
+
+  // The keys of a sample and its read buffers each take this much of the memory that will later hold runs.
+  std::size_t get_sample_memory_bytes() const { return run_memory_bytes / 3; }
 };
 
 // If memory is short, it omits the additional buffers for rebuilt input, and then the parity accumulator. Throws

@@ -90,9 +90,13 @@ void ChunkLoader::read_disk(std::size_t disk_index, const std::stop_token& stop)
     std::optional<ChunkRead> read = round_.state.modify(take_read);
     if (!read) {
       const Stopwatch stopwatch;
+      round_.state.modify([&](RoundState& state) { ++state.blocked_reader_counts[disk_index]; });
       buffer = buffers_->acquire(disk_index, stop);
       buffer_wait_seconds_ += stopwatch.get_seconds();
-      read = round_.state.modify(take_read);
+      read = round_.state.modify([&](RoundState& state) {
+        --state.blocked_reader_counts[disk_index];
+        return take_read(state);
+      });
     }
     if (read) read_chunk(*read, std::move(buffer), cancellation, stop);
   }

@@ -66,7 +66,8 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
       state({.machine = RoundMachine(
                  input, context.disks->get_disk_count(),
                  {settings.chunk_bytes / spec.record_size(), settings.chunks_per_extent, settings.fetch_buffer_count}),
-             .read_counts = std::vector<std::size_t>(context.disks->get_disk_count())}) {}
+             .read_counts = std::vector<std::size_t>(context.disks->get_disk_count()),
+             .blocked_reader_counts = std::vector<std::size_t>(context.disks->get_disk_count())}) {}
 
 storage::PendingRead Round::read_chunk(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const {
   if (input.is_share(chunk.file_index))

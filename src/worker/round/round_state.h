@@ -19,6 +19,8 @@ struct RoundState {
   bool is_sample_reported = false;
   // By disk index: the chunks that it has read, or failed to read.
   std::vector<std::size_t> read_counts;
+  // By disk index: its reader threads that wait for a chunk buffer.
+  std::vector<std::size_t> blocked_reader_counts;
   // The input files whose replica has failed, and the first few of their errors.
   std::set<std::size_t> bad_file_indexes;
   std::vector<pb::BypassedReplica> bypassed_replicas;

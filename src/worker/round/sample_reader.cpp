@@ -18,8 +18,8 @@ class SampleReader {
   SampleReader(Round& round, std::size_t buffer_size, storage::ReadMode mode, const StoreFunction& store_records)
       : round_(round),
         buffer_size_(buffer_size),
-        buffer_count_(
-            std::clamp<std::size_t>(get_sample_memory_bytes(round) / buffer_size, 1, plan::kFirstStageBlockCount)),
+        buffer_count_(std::clamp<std::size_t>(round.settings.get_sample_memory_bytes() / buffer_size, 1,
+                                              plan::kFirstStageBlockCount)),
         mode_(mode),
         store_records_(store_records) {}
 

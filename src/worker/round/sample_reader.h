@@ -13,9 +13,6 @@ struct SamplePiece {
   std::size_t key_index = 0;
 };
 
-// The keys of a sample and its read buffers each take this much of the memory that will later hold runs.
-inline std::size_t get_sample_memory_bytes(const Round& round) { return round.settings.run_memory_bytes / 3; }
-
 // Reads `pieces` into buffers of `buffer_size` bytes, and passes each to `store_records`, one at a time and in any
 // order. Those of a slow disk or a bad replica are fetched. Throws like PendingRead::wait().
 void read_sample_pieces(Round& round, std::span<const SamplePiece> pieces, std::size_t buffer_size,

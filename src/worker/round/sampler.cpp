@@ -103,7 +103,7 @@ class Sampler {
     if (sort_key_size > kShortKeySize && sample->has_many_ties()) {
       sample.reset();
       const std::size_t max_key_size =
-          std::min(kClusterSplitterBytes / member_count_, get_sample_memory_bytes(round_) / 4);
+          std::min(kClusterSplitterBytes / member_count_, round_.settings.get_sample_memory_bytes() / 4);
       sample.emplace(read_sample(block_count, std::min(sort_key_size, max_key_size), stop));
     }
     // The quantiles' rounding adds a relative error of sqrt(member_count / 6) / quantile_count to a range.
@@ -121,7 +121,7 @@ class Sampler {
   sort::Sample read_sample(std::uint64_t block_count, std::size_t key_size, const std::stop_token& stop) {
     const std::size_t record_size = round_.spec.record_size();
     const std::size_t key_count =
-        std::min(plan::choose_sample_key_count(record_count_), get_sample_memory_bytes(round_) / key_size);
+        std::min(plan::choose_sample_key_count(record_count_), round_.settings.get_sample_memory_bytes() / key_size);
     block_count = std::min(block_count, key_count);
     const std::uint64_t records_per_block = std::clamp<std::uint64_t>(plan::kMaxSampleBlockBytes / record_size, 1,
                                                                       std::min(key_count, record_count_) / block_count);
@@ -162,16 +162,14 @@ class Sampler {
   }
 
   // One stall makes a disk seem slow, and with a single source all members would then spill. Such a rate therefore
-  // counts only if it lasts until the disk has filled all its buffers.
+  // counts only if it lasts until the disk has filled all its buffers. Their number depends on the arena's other users,
+  // and none is freed before the ranges arrive.
   bool is_disk_measured(std::size_t disk_index, const RoundState& state) const {
     const plan::PipelineSettings& settings = round_.settings;
     const SendMachine& sender = state.machine.get_sender();
-    const std::size_t read_count = state.read_counts[disk_index];
-    if (read_count >= settings.chunk_buffers_per_disk + settings.early_chunk_buffers_per_disk ||
-        !sender.has_read(disk_index)) {
+    if (state.blocked_reader_counts[disk_index] == settings.readers_per_disk || !sender.has_read(disk_index))
       return true;
-    }
-    const bool has_read_request = (read_count + 1) * settings.chunk_bytes > settings.request_bytes;
+    const bool has_read_request = (state.read_counts[disk_index] + 1) * settings.chunk_bytes > settings.request_bytes;
     if (round_.input.has_other_sources()) return has_read_request || sender.get_policy().is_stalled(disk_index);
     const pb::DiskRates calibration = round_.context.disks->get_disk(disk_index).get_rates();
     return has_read_request && get_disk_rate(disk_index) >= calibration.read_bytes_per_second();
