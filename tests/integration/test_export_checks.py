@@ -2,7 +2,9 @@
 
 import glob
 import json
+import os
 import shutil
+import stat
 import subprocess
 from pathlib import Path
 
@@ -210,3 +212,29 @@ def test_holder_of_an_export_without_a_record_is_removed_only_by_force(cluster):
         (directory.parents[1] / "backup").rename(directory)
     cluster.kill_workers_and_wait(2)
     cluster.run("nodes", "remove", "worker-2", expected_exit_code=EXIT_REFUSED)
+
+
+def test_group_can_read_an_export_under_any_umask(start_cluster):
+    previous_umask = os.umask(0o077)
+    try:
+        cluster = start_cluster(nodes=1, disks=1)
+    finally:
+        os.umask(previous_umask)
+    cluster.put_bytes("data", RECORDS)
+    cluster.run("export", "data", "nights/1")
+    [directory] = list_export_directories(cluster, "nights")
+    assert all(path.stat().st_mode & stat.S_IRGRP for path in [directory, *directory.rglob("*")])
+
+
+def test_export_that_lies_only_on_a_down_worker_is_reported(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS)
+    cluster.kill_workers_and_wait(0)
+    cluster.run("export", "data", "night")
+    cluster.start()
+    cluster.kill_workers_and_wait(1)
+    assert "export_kept" in cluster.run_json("export", "data", "night", "--replace")["counters"]
+    assert "only on workers [worker-1]" in cluster.run("unexport", "night", expected_exit_code=EXIT_FAILED).stderr
+    cluster.start()
+    cluster.run("unexport", "night")
+    assert list_exported_files(list_export_directories(cluster)) == []

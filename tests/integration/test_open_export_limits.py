@@ -1,8 +1,6 @@
 """Expected failures for the known issues of exports."""
 
-import os
 import shutil
-import stat
 
 import pytest
 
@@ -26,19 +24,6 @@ def test_returning_worker_removes_a_replaced_export_that_no_other_worker_had(sta
     cluster.start()
     wait_for_tasks(cluster, 1, "replacement")
     assert list_exported_files(list_export_directories(cluster, node_pattern="1")) == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the files of records get an explicit mode")
-def test_group_can_read_an_export_under_any_umask(start_cluster):
-    previous_umask = os.umask(0o077)
-    try:
-        cluster = start_cluster(nodes=1, disks=1)
-    finally:
-        os.umask(previous_umask)
-    cluster.put_bytes("data", RECORDS)
-    cluster.run("export", "data", "night")
-    [directory] = list_export_directories(cluster)
-    assert all(path.stat().st_mode & stat.S_IRGRP for path in [directory, *directory.iterdir()])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the space of a worker's roots is added up")

@@ -23,6 +23,12 @@ bool is_selected_by(const pb::ExportRecord& record, const pb::ExportTask& task) 
          std::cmp_less_equal(record.export_id(), task.max_unix_ms());
 }
 
+bool has_holder_among(const pb::ExportRecord& record, const std::set<std::string>& workers) {
+  return std::ranges::any_of(record.holders(), [&](const pb::ExportRecord::Holders& holders) {
+    return std::ranges::any_of(holders.workers(), [&](const std::string& worker) { return workers.contains(worker); });
+  });
+}
+
 }  // namespace
 
 ExportHolders::ExportHolders(CatalogWriter& catalog, const catalog::CatalogEntries& entries) : catalog_(catalog) {
@@ -66,13 +72,21 @@ std::set<std::uint64_t> ExportHolders::list_unlocated_exports(const pb::ExportTa
   return export_ids;
 }
 
+std::set<std::string> ExportHolders::list_uninspected_holders(const pb::ExportTask& task,
+                                                              const std::set<std::string>& inspected_workers) const {
+  std::set<std::string> workers;
+  for (const auto& [key, record] : records_) {
+    const bool is_inspected = std::ranges::count(task.inspected_export_ids(), record.export_id()) > 0;
+    if (is_inspected || !is_selected_by(record, task) || has_holder_among(record, inspected_workers)) continue;
+    for (const pb::ExportRecord::Holders& holders : record.holders())
+      workers.insert(holders.workers().begin(), holders.workers().end());
+  }
+  return workers;
+}
+
 void ExportHolders::stage_absence(std::uint64_t export_id, const std::set<std::string>& searched_workers) {
   const auto entry = records_.find(make_catalog_key(kExportPrefix, export_id));
-  const auto is_searched = [&](const pb::ExportRecord::Holders& holders) {
-    return std::ranges::any_of(holders.workers(),
-                               [&](const std::string& worker) { return searched_workers.contains(worker); });
-  };
-  if (entry == records_.end() || std::ranges::none_of(entry->second.holders(), is_searched)) return;
+  if (entry == records_.end() || !has_holder_among(entry->second, searched_workers)) return;
   catalog_.erase(entry->first);
   records_.erase(entry);
 }

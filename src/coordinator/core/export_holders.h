@@ -22,6 +22,10 @@ class ExportHolders {
   void stage_removal(const pb::ExportTask& task);
   // Returns the exports that `task` selects, but whose originals it has not found. A user has deleted or renamed them.
   std::set<std::uint64_t> list_unlocated_exports(const pb::ExportTask& task) const;
+  // Returns the holders of each export that `task` selects, but that lies on none of `inspected_workers`. No cleanup
+  // removes such an export, because a user may have moved it.
+  std::set<std::string> list_uninspected_holders(const pb::ExportTask& task,
+                                                 const std::set<std::string>& inspected_workers) const;
   // Forgets an export that is below no root of `searched_workers`, if one of them has had a part of it.
   void stage_absence(std::uint64_t export_id, const std::set<std::string>& searched_workers);
   // For a worker that is removed, or whose listing has shown that no export needs it.

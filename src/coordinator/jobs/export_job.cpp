@@ -182,6 +182,13 @@ class ExportJob final : public Job {
       throw Error(ErrorCode::kFailed, "no worker can write directory={} below any of its export_roots",
                   task_.directory());
     }
+    const std::set<std::string> holders =
+        ledger_.get_holders().list_uninspected_holders(task_, list_completed_workers(outcomes));
+    if (!holders.empty()) {
+      context_.add_event("export_kept", fmt::format("an older export in directory={} lies only on workers [{}], which "
+                                                    "keep it until the next --replace or unexport",
+                                                    task_.directory(), fmt::join(holders, ", ")));
+    }
     ledger_.stage_success(context_.get_job_id(), list_completed_workers(outcomes), inspected_parts_);
     ledger_.get_holders().stage_export(task_, list_export_parts(outcomes));
     context_.succeed();

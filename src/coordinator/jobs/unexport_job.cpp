@@ -142,8 +142,16 @@ class UnexportJob final : public Job {
           fmt::format("workers [{}] are down or have an unusable export root, and remove their files later",
                       fmt::join(workers, ", ")));
     }
+    const std::set<std::string> holders = ledger_.get_holders().list_uninspected_holders(task_, completed_workers_);
     ledger_.stage_success(context_.get_job_id(), completed_workers_, inspected_parts_);
     require_usable_roots(outcomes);
+    // The nightly removal by age must succeed with a machine dead, and its next run finds the export.
+    if (!holders.empty() && !request_.has_older_than_seconds()) {
+      throw Error(ErrorCode::kFailed,
+                  "an export in directory={} lies only on workers [{}], which are down and keep it; repeat the command "
+                  "on their return",
+                  request_.directory(), fmt::join(holders, ", "));
+    }
     context_.succeed();
   }
 

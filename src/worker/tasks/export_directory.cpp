@@ -31,6 +31,24 @@ void link_file(const fs::path& source_directory, const fs::path& target_director
   io::File::open_for_reading(source_directory / name)->link(target_directory / name);
 }
 
+// Consumers in the worker's group may read an export, whatever the umask is.
+void add_group_permissions(const fs::path& path, mode_t permissions) {
+  struct stat status {};
+  if (io::get_file_system().stat(path, status) != 0 ||
+      ((status.st_mode & permissions) != permissions &&
+       io::get_file_system().chmod(path, (status.st_mode & ALLPERMS) | permissions) != 0)) {
+    io::throw_errno("set the mode of", path);
+  }
+}
+
+// The mode of an existing directory is its owner's choice.
+void make_export_directories(const fs::path& directory) {
+  std::vector<fs::path> missing_paths;
+  for (fs::path path = directory; !io::is_present(path); path = path.parent_path()) missing_paths.push_back(path);
+  io::make_directories_durably(directory);
+  for (const fs::path& path : missing_paths) add_group_permissions(path, S_IRGRP | S_IXGRP);
+}
+
 // A missing directory has no names.
 std::vector<std::string> list_names(const fs::path& directory) {
   if (const mode_t type = io::get_file_type(directory); type != 0 && type != S_IFDIR) {
@@ -276,7 +294,7 @@ void ExportDirectory::claim(const std::stop_token& stop) const {
 // sees the later and gives up, or the later one sees the earlier and removes its claim.
 void ExportDirectory::claim_and_run(const std::function<void()>& action) const {
   check_attempt();
-  io::make_directories_durably(path_);
+  make_export_directories(path_);
   try {
     io::make_directory(staging_path_);
   } catch (const io::NoSpaceError&) {
@@ -484,6 +502,7 @@ void ExportDirectory::release() const {
 
 void ExportDirectory::write_marker(const std::string& name, const pb::ExportMarker& marker) const {
   io::write_file_atomically(staging_path_ / name, format_json(marker) + "\n");
+  add_group_permissions(staging_path_ / name, S_IRGRP);
   publish_file(name);
   io::sync_directory(path_);
 }
