@@ -39,11 +39,20 @@ A fifth tester revoked a token before any worker had registered, and in a catalo
 revocation now always increments the version, and a worker that meets a restored catalog increments the versions of the earlier ones
 (`test_snapshot_revives_no_token_that_another_leader_has_revoked`).
 
-**Open.** If most workers have missed a revocation, and only they register, every message is the same as in a failover during the outage
+A tester of the majority rule found that it also restricted an administrator's jobs, counted workers that had long been down after a
+complete outage, blocked `nodes remove` for a removed dataset, and let a backup list such a dataset again
+(`test_unconfirmed_catalog.py`). It also missed the retry of an export, and a leader that only the lost history had. The header now
+lists every recent leader, so a worker that knows another one reveals the snapshot.
+
+**Open.** Workers that are down in the snapshot do not count as missing. Counting them was tried, and left a cluster that had shrunk
+unconfirmed for good. The leader does not know that the retry of a forgotten job replaces an export, and refusing every retry would stop
+a nightly script while a rack is down. Both have expected failures.
+
+If most workers have missed a revocation, and only they register, every message is the same as in a failover during the outage
 of the others. That cluster must free space, so the outdated workers delete their files. The other workers keep theirs, which a second
 restore of the snapshot lists again. `test_revoked_token_deletes_no_dataset` has an expected failure for it.
 
-**Cost.** One more key in the commit of a success, and one small synced write on each disk after it, in the background.
+**Cost.** One write at each election. A leader of release 0.4.1 between two of this release looks like a snapshot. One more key in the commit of a success, and one small synced write on each disk after it, in the background.
 The network protocol version is 5. If all workers lose power before that write, and etcd is then restored, that last
 success goes unnoticed. If half of the workers are lost together with the leader, named clients free no space and delete no export
 until one of them returns or is removed. Without any worker, a new leader lists no datasets or jobs for them.

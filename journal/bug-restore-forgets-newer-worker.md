@@ -15,7 +15,7 @@ keeps the names that a new catalog lacks. `test_restore_before_workers.py` shows
 
 A worker that had missed a `nodes remove` still brought that name back, as did the names kept from a previous catalog. Each
 membership now has an ID. The catalog records the IDs that it has removed or has declined to adopt, and a restore skips them.
-A worker that joins again gets a new ID. The same test file shows both cases.
+A worker that joins again gets a new ID, but one that is merely newer than the backup keeps its own. The same test file shows both cases.
 
 A worker whose disks were all replaced after the backup was taken for another machine. The record now has the IDs of the worker's
 former disks. At its address, disks that no worker has had, and that know its membership ID from the previous catalog, are its own.

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.api import Api
 from harness.network import Network
 from harness.program import EXIT_REFUSED
 from harness.puts import start_parity_put, start_stream_put
@@ -149,6 +150,23 @@ def test_job_that_does_not_fit_without_the_second_replicas_leaves_them(start_clu
         client.wait()
         assert "second_replicas_released" not in cluster.run_json("status", "upload").get("counters", {})
         assert_same_records(cluster.get_bytes("input"), RECORDS * 2)
+
+
+def test_job_that_also_needs_the_space_of_a_reservation_gets_the_second_replicas(start_cluster):
+    cluster = start_cluster(nodes=5, disks=1)
+    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+        stream = start_stream_put(cluster, "stream", "stream", "--parity")
+        stream.process.stdin.write(RECORDS * 6)
+        wait_until(lambda: sum_available_bytes(cluster) < 390_000_000, "the second replicas have taken the space")
+        request = {"job_id": "other", "put": {"name": "other", "expected_bytes": 100_000_000, "replica_count": 1}}
+        Api(cluster).call("POST", "/v1/jobs", request)
+        cluster.wait_for_status("other", lambda status: status["state"] == "running", "it has its reservation")
+        cluster.run("generate", "later", "--records", 3_900_000, "--replicas", 1, "--job-id", "later", "--detach")
+        cluster.wait_for_status("stream", lambda status: status.get("counters"), "the second replicas are released")
+        cluster.run("cancel", "other")
+        cluster.run("wait", "later")
+        cluster.run("cancel", "stream")
+        stream.wait(expected_exit_code=None)
 
 
 @pytest.mark.parametrize("fault", [

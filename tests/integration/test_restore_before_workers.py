@@ -231,3 +231,30 @@ def test_leader_with_the_prefix_before_a_restore_lists_nothing(start_cluster, tm
     cluster = start_cluster(nodes=2, disks=1)
     start_leader_with_previous_prefix(cluster, tmp_path)
     assert Api(cluster).request("GET", "/v1/datasets").status == 503
+
+
+def test_worker_that_is_newer_than_the_backup_stays_removed(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
+    cluster.kill_workers_and_wait(2)
+    cluster.run("nodes", "remove", "worker-2")
+    cluster.put_bytes("data", RECORDS)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    wait_until(lambda: "worker-2" not in (cluster.list_disks(1)[0] / "leader.json").read_text(), "the name is gone")
+    cluster.start()
+    # Its end sends each worker a message after the names.
+    cluster.run("generate", "later", "--records", 1000, "--replicas", 3)
+    wait_for_stored_name(cluster, 1, "worker-2")
+    cluster.stop()
+    cluster.start_process("etcd", 0)
+    configure_coordinator(cluster, catalog_prefix="/restored/")
+    wait_until(
+        lambda: not run_catalog_command(cluster, "restore", tmp_path / "backup", expected_exit_code=None).exit_code,
+        "the backup is restored",
+    )
+    cluster.start_process("worker", 2)
+    start_leader(cluster, worker_count=1)
+    cluster.kill_workers_and_wait(2)
+    wait_until(lambda: not cluster.run("nodes", "remove", "worker-2", expected_exit_code=None).exit_code, "it is gone")
+    cluster.start_process("worker", 1)
+    wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker-1 is up")
+    assert "worker-2" not in cluster.list_nodes()

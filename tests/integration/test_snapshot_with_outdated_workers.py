@@ -115,6 +115,68 @@ def test_revoked_token_deletes_no_export(start_cluster, tmp_path):
         assert response.status == 503 and "most workers" in response.text
 
 
+@pytest.mark.parametrize("is_forgotten", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the workers know that the job has run before"))])
+def test_retry_of_a_revoked_token_replaces_no_export(start_cluster, tmp_path, is_forgotten):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
+    client = NamedClient(cluster, "writer", "former")
+    cluster.put_bytes("data", RECORDS)
+    client.run("export", "data", "night", "--job-id", "night")
+    copy_etcd_directory(cluster, tmp_path / "etcd")
+    cluster.kill_workers_and_wait(1)
+    cluster.run("credentials", "token", "revoke", "--name", "former")
+    if is_forgotten:
+        configure_coordinator(cluster, max_finished_job_count=1)
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    start_workers(cluster, 1)
+    client.run("put", "data", "-", "--replace", "--replicas", 1, stdin_bytes=make_records(1))
+    request = {"job_id": "night", "retry_failed": True, "export": {"name": "data", "directory": "night"}}
+    response = Api(cluster).request("POST", "/v1/jobs", request, token=client.token)
+    assert response.status == 503 and "most workers" in response.text
+
+
+def test_worker_reveals_a_snapshot_by_a_leader_that_it_lacks(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
+    cluster.put_bytes("data", RECORDS, "--replicas", 3)
+    client = NamedClient(cluster, "writer", "former")
+    copy_etcd_directory(cluster, tmp_path / "etcd")
+    cluster.kill_workers_and_wait(2)
+    cluster.run("credentials", "token", "revoke", "--name", "former")
+    for index in range(3):
+        cluster.run("generate", f"later-{index}", "--records", 0)
+    cluster.kill("coordinator", 0)
+    start_leader(cluster, worker_count=2)
+    assert cluster.get_bytes("data") == RECORDS
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    start_workers(cluster, 2)
+    # The snapshot catches up with the version and the revision that the other workers know.
+    for index in range(12):
+        cluster.run("generate", f"empty-{index}", "--records", 0)
+    cluster.kill("coordinator", 0)
+    start_leader(cluster, worker_count=1)
+    client.run("rm", "data")
+    wait_for_renewal(cluster)
+    assert cluster.get_bytes("data") == RECORDS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a cluster that has shrunk to one worker")
+def test_only_live_worker_of_a_snapshot_does_not_confirm_it(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
+    cluster.put_bytes("data", RECORDS, "--replicas", 3)
+    client = NamedClient(cluster, "writer", "former")
+    cluster.kill_workers_and_wait(0, 1)
+    cluster.run("generate", "empty", "--records", 0)
+    copy_etcd_directory(cluster, tmp_path / "etcd")
+    cluster.kill_workers_and_wait(2)
+    start_workers(cluster, 0, 1)
+    cluster.run("credentials", "token", "revoke", "--name", "former")
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    start_workers(cluster, 2)
+    client.run("rm", "data")
+    cluster.start()
+    assert "data" in cluster.list_datasets()
+
+
 def test_cancelled_revived_export_keeps_its_files(start_cluster, tmp_path):
     cluster = start_cluster(nodes=4, disks=1, failure_timeout="3s")
     cluster.kill_workers_and_wait(3)

@@ -132,13 +132,20 @@ void DatasetRegistry::update_conditions() {
 
 std::vector<DatasetPin> DatasetRegistry::list_all() const {
   std::vector<DatasetPin> datasets = list_named();
-  for (const std::uint64_t dataset_id : retired_ids_) datasets.push_back(datasets_.at(dataset_id));
+  for (const std::uint64_t dataset_id : retired_ids_) {
+    if (!is_deletion_deferred(dataset_id)) datasets.push_back(datasets_.at(dataset_id));
+  }
   return datasets;
+}
+
+bool DatasetRegistry::is_deletion_deferred(std::uint64_t dataset_id) const {
+  return provisional_ids_.contains(dataset_id) && datasets_.at(dataset_id).use_count() == 1;
 }
 
 std::set<std::string> DatasetRegistry::list_remaining_datasets(const std::string& worker) const {
   std::set<std::string> names;
   for (const auto& [dataset_id, dataset] : datasets_) {
+    if (is_deletion_deferred(dataset_id)) continue;
     const pb::DatasetHeader& header = dataset->get_header();
     const bool is_listed = !dataset->get_replicas(worker).empty() &&
                            (dataset->is_condition_pending(membership_) ||
@@ -157,7 +164,7 @@ std::set<std::string> DatasetRegistry::list_dependent_datasets(const std::string
   std::set<std::string> names;
   if (membership_.is_awaiting_workers()) return names;
   for (const auto& [dataset_id, dataset] : datasets_) {
-    if (dataset->is_condition_pending(membership_)) continue;
+    if (is_deletion_deferred(dataset_id) || dataset->is_condition_pending(membership_)) continue;
     const auto surplus = surplus_replicas_.find(dataset_id);
     if (dataset->get_condition(membership_).needed_draining_workers.contains(worker) ||
         (surplus != surplus_replicas_.end() && surplus->second.has_files(worker) &&

@@ -72,6 +72,8 @@ class DatasetRegistry {
   };
 
   void clear_unlisted_damage();
+  // Returns whether only its provisional retirement keeps the dataset.
+  bool is_deletion_deferred(std::uint64_t dataset_id) const;
   void stage_retired_record(std::uint64_t dataset_id);
   // Gives the retired dataset its name again, or a new one if that is in use.
   void stage_reinstatement(std::uint64_t dataset_id);

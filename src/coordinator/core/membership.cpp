@@ -43,6 +43,14 @@ bool has_common_disk(const WorkerInfo& worker, const pb::Registration& registrat
   });
 }
 
+// Returns the ID that the worker has stored for itself.
+std::optional<std::uint64_t> find_membership_id(const pb::Registration& registration) {
+  const pb::WorkerNames& names = registration.worker_names();
+  const auto index = static_cast<int>(std::ranges::find(names.names(), registration.worker()) - names.names().begin());
+  if (index >= std::min(names.names_size(), names.membership_ids_size())) return std::nullopt;
+  return names.membership_ids(index);
+}
+
 }  // namespace
 
 Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& records,
@@ -77,10 +85,6 @@ Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& rec
     if (record.is_live()) awaited_names_.insert(record.name());
     if (record.is_live() || record.is_missing()) missing_names_.insert(record.name());
   }
-  if (!missing_names_.empty()) return;
-  // All are down, so none is known to have been more recent than the others.
-  for (const auto& entry : workers_) missing_names_.insert(entry.first);
-  changed_names_ = missing_names_;
 }
 
 void Membership::erase_missing_worker(const std::string& name) {
@@ -134,8 +138,13 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   if (workers_.contains(name) && workers_.at(name).incarnation == 0) ++confirmation_count_;
   erase_missing_worker(name);
   Session& session = sessions_[name];
-  // Each new worker increments the catalog's version, so no ID repeats.
-  if (!workers_.contains(name)) session.membership_id = term_.catalog_id ^ term_.catalog_version;
+  if (!workers_.contains(name)) {
+    // A worker that is newer than a backup keeps its ID. Each new worker increments the version, so no other ID
+    // repeats.
+    const std::optional<std::uint64_t> stored_id = find_membership_id(registration);
+    const bool keeps_id = stored_id && !removed_workers_.contains({name, *stored_id});
+    session.membership_id = keeps_id ? *stored_id : term_.catalog_id ^ term_.catalog_version;
+  }
   close_connection(session);
   session.connection = connection;
   session.refused_incarnation = 0;
@@ -182,12 +191,7 @@ bool Membership::is_other_machine(const WorkerInfo& worker, const pb::Registrati
 bool Membership::has_disks_newer_than_backup(const pb::Registration& registration) const {
   if (std::ranges::count(registration.known_leaders(), term_.catalog_id, &pb::StoredLeader::catalog_id) > 0)
     return false;
-  const pb::WorkerNames& names = registration.worker_names();
-  const auto index = static_cast<int>(std::ranges::find(names.names(), registration.worker()) - names.names().begin());
-  if (index >= std::min(names.names_size(), names.membership_ids_size()) ||
-      names.membership_ids(index) != sessions_.at(registration.worker()).membership_id) {
-    return false;
-  }
+  if (find_membership_id(registration) != sessions_.at(registration.worker()).membership_id) return false;
   return std::ranges::none_of(workers_, [&](const auto& entry) {
     const std::deque<std::uint64_t>& former_ids = sessions_.at(entry.first).former_disk_ids;
     return has_common_disk(entry.second, registration) ||

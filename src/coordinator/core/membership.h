@@ -30,10 +30,12 @@ class Membership {
   // Changes whenever a worker or a replica may have become usable or unusable.
   std::uint64_t get_version() const { return version_; }
   bool is_awaiting_workers() const { return !awaited_names_.empty(); }
-  bool may_catalog_be_outdated() const { return is_awaiting_workers() || !missing_names_.empty(); }
+  bool may_catalog_be_outdated() const {
+    return is_awaiting_workers() || !missing_names_.empty() || is_awaiting_confirmation();
+  }
   // Unlike may_catalog_be_outdated(), it ends with one registration and the timeouts of the other workers.
   bool is_awaiting_confirmation() const {
-    return !missing_names_.empty() && (is_awaiting_workers() || !has_any_registration_);
+    return has_any_registration_ ? !missing_names_.empty() && is_awaiting_workers() : !workers_.empty();
   }
   bool has_any_registration() const { return has_any_registration_; }
   bool is_awaited(const std::string& name) const { return awaited_names_.contains(name); }

@@ -28,7 +28,7 @@ TermState begin_term(catalog::CatalogStore& store, CoordinatorEnvironment& envir
                      const CoordinatorOptions& options, const catalog::CatalogEntries& entries) {
   TermState term{environment, options, leader_revision, CatalogWriter(store),
                  TimeoutClock(environment.get_monotonic_seconds())};
-  const pb::CatalogHeader header =
+  pb::CatalogHeader header =
       entries.empty() ? make_catalog_header(environment.generate_id()) : read_catalog_header(entries);
   term.catalog_id = header.catalog_id();
   term.catalog_version = header.version();
@@ -36,12 +36,14 @@ TermState begin_term(catalog::CatalogStore& store, CoordinatorEnvironment& envir
   if (term.term_starts.size() >= kMaxTermStartCount) term.term_starts.erase(term.term_starts.begin());
   term.term_starts.emplace_back().set_leader_revision(leader_revision);
   term.term_starts.back().set_catalog_version(header.version());
-  if (entries.empty()) term.catalog.put(kCatalogHeaderKey, header);
+  header.mutable_term_starts()->Assign(term.term_starts.begin(), term.term_starts.end());
+  term.catalog.put(kCatalogHeaderKey, header);
   return term;
 }
 
-// If a worker knows a later leader or a later version of the catalog, either this leader has been deposed, and the
-// commit fails, or etcd has been restored from a snapshot. The next term then begins as after the restore of a backup.
+// If a worker knows a leader that the catalog has not had, or a later version of the catalog, either this leader has
+// been deposed, and the commit fails, or etcd has been restored from a snapshot. The next term then begins as after the
+// restore of a backup.
 void end_term_if_outdated(TermState& term, catalog::CatalogStore& store, const pb::Registration& registration,
                           bool has_any_registration) {
   const auto known = std::ranges::find(registration.known_leaders(), term.catalog_id, &pb::StoredLeader::catalog_id);
@@ -52,7 +54,9 @@ void end_term_if_outdated(TermState& term, catalog::CatalogStore& store, const p
   const std::uint64_t announced_version =
       has_any_registration ? term.catalog_version : term.term_starts.back().catalog_version();
   const std::uint64_t version = next_term == term.term_starts.end() ? announced_version : next_term->catalog_version();
-  if (known->leader_revision() <= term.leader_revision && known->catalog_version() <= version) return;
+  const bool is_unknown_leader =
+      next_term != term.term_starts.begin() && std::prev(next_term)->leader_revision() != known->leader_revision();
+  if (!is_unknown_leader && known->catalog_version() <= version) return;
   commit_restored_catalog(store, term.environment.generate_id(), term.environment.get_unix_ms(),
                           /*min_outdated_revision=*/std::min(known->leader_revision() + 1, term.leader_revision));
   const std::string message = fmt::format(
@@ -223,13 +227,6 @@ void Coordinator::handle_tick() {
 pb::JobStatus Coordinator::submit_job(const pb::JobRequest& request, const std::string& client_name,
                                       const std::vector<std::string>& path_prefixes) {
   state_->begin_input();
-  // Unlike the retirement of a dataset, the deletion of an export cannot be provisional.
-  if (!client_name.empty() && (request.has_unexport() || request.export_().replace()) &&
-      state_->cluster.membership.may_catalog_be_outdated()) {
-    throw UnavailableError(
-        "the new leader lets a named client delete an export only after most workers have registered: start those "
-        "that are down, or run `nodes remove`");
-  }
   // Workers that have registered since the last tick are committed with the job, so that a new leader awaits them.
   state_->cluster.membership.stage_changed_records();
   const std::string job_id = state_->queue.submit_job(request, client_name, path_prefixes);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/core/names.h"
+#include "net/security/client_identity.h"
 #include "util/attempt_id.h"
 #include "util/error.h"
 #include "util/fingerprint.h"
@@ -84,6 +85,10 @@ bool is_replaced_by_retry(const pb::Manifest& manifest, const pb::JobRecord& rec
   return is_written_by_attempt(manifest, record) &&
          (header.requested_job_id().empty() ||
           header.command_fingerprint() == compute_command_fingerprint(record.status().request()));
+}
+
+bool is_named_client(const std::string& client_name) {
+  return !client_name.empty() && client_name != net::get_administrator().name;
 }
 
 bool contains_job(const pb::Manifest& manifest, const std::string& requested_job_id) {

@@ -38,4 +38,7 @@ bool is_replaced_by_retry(const pb::Manifest& manifest, const pb::JobRecord& rec
 
 bool contains_job(const pb::Manifest& manifest, const std::string& requested_job_id);
 
+// `client_name` is JobStatus.submitted_by, which is empty for the leader's own jobs.
+bool is_named_client(const std::string& client_name);
+
 }  // namespace pipesort::coordinator

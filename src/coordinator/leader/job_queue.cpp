@@ -182,6 +182,14 @@ std::string JobQueue::submit_job(pb::JobRequest request, const std::string& clie
     return succeeded->status().job_id();
   }
 
+  // Unlike the retirement of a dataset, the deletion of an export cannot be provisional.
+  const bool deletes_export =
+      request.has_unexport() || (request.has_export_() && (request.export_().replace() || succeeded != nullptr));
+  if (deletes_export && is_named_client(client_name) && cluster_.membership.may_catalog_be_outdated()) {
+    throw UnavailableError(
+        "the new leader lets a named client delete an export only after most workers have registered: start those "
+        "that are down, or run `nodes remove`");
+  }
   std::string job_id = choose_attempt_id(request.job_id(), attempts.empty() ? nullptr : attempts.back());
   pb::JobRecord record;
   if (request.retry_failed()) record.set_base_job_id(request.job_id());

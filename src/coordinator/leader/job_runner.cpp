@@ -484,9 +484,10 @@ void JobRunner::reserve_space(const SpaceRequirement& requirement) {
   fits_alone_ = SpaceLedger(get_workers()).get_space_factor(get_job_id(), requirement) >= 1;
   exceeds_capacity_ = exceeds_disk_capacity(get_workers(), requirement);
   required_space_ = requirement;
+  // The job can wait for the reservations of others, so they do not count toward its shortage.
   const std::shared_ptr<SecondReplicaUsage> usage = cluster_.space.get_second_replica_usage();
   if (!exceeds_capacity_ && cluster_.space.get_space_factor(get_job_id(), requirement) < 1 &&
-      cluster_.space.get_min_shortage_bytes(get_job_id(), requirement) <= usage->get_max_released_bytes()) {
+      SpaceLedger(get_workers()).get_min_shortage_bytes(get_job_id(), requirement) <= usage->get_max_released_bytes()) {
     usage->request_release(get_seconds());
   }
   if (claimed_space_ != nullptr && fits_alone_) claimed_space_->check_space(get_job_id(), requirement);
@@ -709,8 +710,7 @@ void JobRunner::publish(pb::Manifest manifest) {
   if (record_.has_put_commit()) (*header.mutable_source_fingerprints())[""] = record_.put_commit().source_fingerprint();
   term_.catalog.stage_and_commit([&] {
     stage_end(pb::JobStatus::succeeded);
-    cluster_.datasets.stage_publication(std::move(manifest),
-                                        /*is_named_client=*/!record_.status().submitted_by().empty());
+    cluster_.datasets.stage_publication(std::move(manifest), is_named_client(record_.status().submitted_by()));
     on_outcome_(record_);
   });
 }

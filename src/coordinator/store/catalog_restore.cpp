@@ -2,14 +2,16 @@
 
 #include <algorithm>
 #include <functional>
+#include <limits>
 
 #include "coordinator/store/job_history.h"
 #include "net/security/client_identity.h"
 
 namespace pipesort::coordinator {
+namespace {
 
-catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id,
-                                                 std::int64_t unix_ms, std::int64_t min_outdated_revision) {
+catalog::CatalogEntries renew_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id,
+                                      std::int64_t unix_ms, std::int64_t min_outdated_revision) {
   if (!entries.empty()) read_catalog_header(entries);
   entries[kCatalogHeaderKey] = make_catalog_header(new_catalog_id).SerializeAsString();
   for (pb::ClientStatus& client : take_catalog_entries<pb::ClientStatus>(entries, kClientPrefix)) {
@@ -56,10 +58,21 @@ catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries
   return entries;
 }
 
+}  // namespace
+
+catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id,
+                                                 std::int64_t unix_ms) {
+  for (pb::RetiredDataset& retired : take_catalog_entries<pb::RetiredDataset>(entries, kRetiredPrefix)) {
+    retired.clear_provisional_catalog_id();
+    entries[make_catalog_key(kRetiredPrefix, retired.dataset_id())] = retired.SerializeAsString();
+  }
+  return renew_catalog(std::move(entries), new_catalog_id, unix_ms, std::numeric_limits<std::int64_t>::max());
+}
+
 void commit_restored_catalog(catalog::CatalogStore& store, std::uint64_t new_catalog_id, std::int64_t unix_ms,
                              std::int64_t min_outdated_revision) {
   const catalog::CatalogEntries entries = store.load();
-  catalog::CatalogEntries puts = prepare_restored_catalog(entries, new_catalog_id, unix_ms, min_outdated_revision);
+  catalog::CatalogEntries puts = renew_catalog(entries, new_catalog_id, unix_ms, min_outdated_revision);
   std::vector<std::string> deletes;
   for (const auto& [key, value] : entries) {
     const auto entry = puts.find(key);
