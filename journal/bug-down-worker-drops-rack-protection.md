@@ -45,3 +45,22 @@ has grown beyond 75% for good, the history needs a new name or one sort with `--
 dataset still gets no rack protection beside a rack of over 60%, where only small datasets survive one, by chance.
 
 **Tests.** test_replacement_racks.py.
+
+## Residues and regressions of the admission check
+
+**Found by.** Another independent tester of the sort's fixes, which is a model.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Where failure domains span racks, a merge during a rack's outage ended rack protection for good, and one with a failover in its sample failed | The choice of replicas counted only the workers that accepted data, of which a new leader has none | It counts all known workers that have a rack |
+| A replacement was refused while a running job had reserved the space of one rack | The check threw before the reservation, which alone lets a job wait | The job keeps those disks in its plan, and the reservation decides |
+| A merge beside a worker without `rack` was refused although any placement survives | The missing rack was checked first | It is checked second |
+| After one rack had grown beyond 75%, the refusal named no remedy | | The error and the manual name it |
+
+**Cost.** The refusal for a full rack lists the short disks, and no longer mentions racks.
+
+**Still open.** If one rack has grown beyond 60% since a dataset was loaded, its first replacement loses the protection
+that `ls` shows. Starting the protection there would also give every dataset that survives a rack by chance, as a small one
+can, parity as large as its data on each later replacement, or a refusal. The header does not tell the two apart.
+
+**Tests.** test_replacement_racks.py, with an expected failure for the open case.

@@ -14,12 +14,13 @@ Little-endian length prefixes are recognized too. Applying the same rule to them
 integers, whose constant fields formed a chain. So their words must also be rare at the same offset of the other records.
 
 An independent tester of the core, which is a model, found that RDW records of 50 bytes passed as records of 100. Their
-chain meets a word at every offset that it can reach, which counted as no evidence. Such a chain is now weighed against the
-offsets between its words, so an array of one integer still passes.
+chain meets a word at every offset that it can reach, which counted as no evidence. Weighing it against the offsets between
+its words was tried and undone: a tester of that fix showed that it refused valid records of repeated groups that begin with a
+little-endian constant such as 4096, whose bytes are those of a descriptor word. Exempting records with further zero bytes
+would still refuse such a constant before text. The case stays open, as an expected failure in test_record_formats.py.
 
 **Cost.** None that was measured; only the head of a file is read.
 
-**Tests.** The cases `blocked-rdw`, `zstd-after-skippable-frame`, `legacy-lz4`, `little-endian-rdw`, `v7-tar` and
-`two-rdw-in-each-record`, which fail on 0.4.1.
+**Tests.** The cases `blocked-rdw`, `zstd-after-skippable-frame`, `legacy-lz4`, `little-endian-rdw` and `v7-tar`, which fail on 0.4.1.
 `InputValidationTest` and `test_mainframe_records_with_binary_fields_are_accepted` show that random and mainframe
 records pass.

@@ -193,10 +193,6 @@ bool has_descriptor_chain(std::string_view head, std::size_t record_size, std::s
     }
     if (evidence_bits < kMinEvidenceBits) return false;
   }
-  // Equal lengths that divide record_size reach no offset without a word, so the offsets between them are compared.
-  if (stride < record_size && step_count * stride + kDescriptorSize > head.size()) {
-    stride = std::gcd(stride, kDescriptorSize);
-  }
   double offset_count = 0;
   double word_count = 0;
   for (std::size_t offset = 0; offset + kDescriptorSize <= head.size(); offset += stride, ++offset_count) {

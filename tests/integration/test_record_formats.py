@@ -78,8 +78,6 @@ BAD_FILES = {
     "utf-16-without-mark": (TEXT.decode().encode("utf-16-be"), ["UTF-16BE"]),
     "utf-32": (TEXT.decode().encode("utf-32-le"), ["UTF-32LE"]),
     "rdw": (b"".join(add_length_prefix(make_records(1, seed=seed)) for seed in range(25)), ["RDW"]),
-    "two-rdw-in-each-record": (add_length_prefix(b"\xf1" * 46) * 1000, ["RDW"]),
-    "five-rdw-in-each-record": (add_length_prefix(b"\xf1" * 16) * 1000, ["RDW"]),
     "variable-rdw": (b"".join(add_length_prefix(b"\xf1" * size) for size in [50, 120, 88, 126] * 30), ["RDW"]),
     "two-lines-in-each-record": (b"".join(make_lines(1000, 50)), ["several lines", "--record-size 50"]),
     "two-lines-in-one-record": (
@@ -175,6 +173,21 @@ def test_every_reader_of_an_import_checks_its_lines(cluster, tmp_path):
 def test_array_of_one_integer_that_resembles_a_descriptor_word_is_accepted(cluster, length):
     data = struct.pack(">HH", length, 0) * 25_000
     assert_sorted(cluster, "sort-file", data, data, 100)
+
+
+@pytest.mark.parametrize("layout, constant, record_size", [("<QQ", 4096, 32), ("<II", 1024, 16), ("<QQQQ", 8192, 64)])
+def test_repeated_groups_with_a_constant_that_resembles_a_descriptor_word_are_accepted(
+    cluster, layout, constant, record_size
+):
+    data = b"".join(struct.pack(layout, constant, *[index * 7919] * (len(layout) - 2)) for index in range(10_000))
+    cluster.run("sort-file", "-", "/dev/null", "--record-size", record_size, stdin_bytes=data)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the words could be constant fields of binary records")
+@pytest.mark.parametrize("data_size", [46, 16])
+def test_rdw_records_whose_length_divides_the_record_size_are_refused(cluster, data_size):
+    data = add_length_prefix(b"\xf1" * data_size) * 1000
+    cluster.run("sort-file", "-", "/dev/null", stdin_bytes=data, expected_exit_code=EXIT_INVALID_INPUT)
 
 
 @pytest.mark.parametrize("layout", [">I", "<I"])

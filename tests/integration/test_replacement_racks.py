@@ -1,7 +1,7 @@
 """A dataset that survives the loss of a rack is replaced only by one that does too."""
 
 import pytest
-from harness.program import EXIT_REFUSED
+from harness.program import EXIT_CANCELLED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 from harness.small_disks import set_free_space, use_small_disks
 from harness.stored_files import wait_for_phase
@@ -160,6 +160,50 @@ def test_merge_keeps_replicas_if_failure_domains_span_racks(start_cluster, repli
     assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS))
 
 
+def test_merge_keeps_replicas_through_a_failover_during_its_sample(start_cluster):
+    cluster = start_with_locations(start_cluster, "aaaaabbbbb", "pqrstpqrst")
+    cluster.run("generate", "history", "--records", 400_000)
+    cluster.throttle_workers("1kB/s")
+    cluster.run(*MERGE, "--job-id", "merge", "--detach")
+    wait_for_phase(cluster, "merge", "sample")
+    cluster.kill("coordinator", 0)
+    cluster.throttle_workers("1GB/s")
+    cluster.start_process("coordinator", 0)
+    cluster.run("wait", "merge")
+    assert survives_rack_loss(cluster)
+
+
+def test_merge_keeps_replicas_while_a_rack_is_down_if_failure_domains_span_racks(start_cluster):
+    cluster = start_with_locations(start_cluster, "aaaaabbbbb", "pqrstpqrst")
+    cluster.put_bytes("history", RECORDS)
+    cluster.kill_workers_and_wait(*range(5, 10))
+    cluster.run(*MERGE)
+    cluster.start()
+    cluster.run("repair")
+    assert survives_rack_loss(cluster)
+
+
+def test_merge_beside_a_worker_without_a_rack_succeeds_if_any_placement_survives(start_cluster):
+    cluster = start_with_locations(start_cluster, [*"abcde", None])
+    cluster.put_bytes("history", RECORDS, "--parity")
+    cluster.run(*MERGE)
+    assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rack of over 60% starts no rack protection")
+def test_first_replacement_keeps_rack_protection_after_one_rack_has_grown(start_cluster):
+    cluster = start_with_locations(start_cluster, "aabbaa")
+    for index in (4, 5):
+        cluster.run("nodes", "drain", f"worker-{index}")
+    cluster.put_bytes("history", RECORDS)
+    for index in (4, 5):
+        cluster.run("nodes", "undrain", f"worker-{index}")
+    if not survives_rack_loss(cluster):
+        pytest.fail("the history does not survive a rack before its replacement")
+    cluster.run(*MERGE)
+    assert survives_rack_loss(cluster)
+
+
 def test_merge_has_parity_if_each_failure_domain_is_several_racks(start_cluster):
     cluster = start_with_locations(start_cluster, "abcdefghij", "ppqqrrsstt")
     cluster.put_bytes("history", RECORDS)
@@ -251,6 +295,27 @@ def test_replacement_is_refused_if_a_rack_is_full(small_cluster, command):
     assert_refused_early(small_cluster, [*arguments, "--parity"], "not enough disk space")
     if command == "sort":
         small_cluster.run(*arguments, "--dry-run", expected_exit_code=EXIT_REFUSED)
+
+
+@pytest.mark.parametrize("command", ["sort", "generate"])
+def test_replacement_waits_for_the_space_that_a_put_has_reserved_in_one_rack(small_cluster, tmp_path, command):
+    """Each worker has to reserve 80 MB for the two replicas of the put, which is cancelled."""
+    arguments = [*prepare_replacement(small_cluster, command, RECORDS * 12), "--parity"]
+    upload = tmp_path / "upload"
+    upload.write_bytes(RECORDS * 24)
+    set_free_space(small_cluster, 90e6, worker_indexes=[1, 3, 5])
+    small_cluster.throttle_workers("100kB/s")
+    put = small_cluster.spawn("put", "other", upload, "--job-id", "load")
+    wait_until(lambda: small_cluster.run_json("status", "load", expected_exit_code=None).get("phase") == "upload",
+               "the put has its reservation")
+    small_cluster.run(*arguments, "--job-id", "replacement", "--detach")
+    small_cluster.wait_for_status("replacement", lambda status: "space_wait" in status.get("counters", {}),
+                                  "the replacement waits for space")
+    small_cluster.run("cancel", "load")
+    small_cluster.throttle_workers("1GB/s")
+    put.wait(expected_exit_code=EXIT_CANCELLED)
+    small_cluster.run("wait", "replacement")
+    assert survives_rack_loss(small_cluster)
 
 
 @pytest.mark.parametrize("command", ["put", "generate", "import"])

@@ -115,8 +115,7 @@ class GenerateJob final : public Job {
         failed_workers_.empty() ? list_unneeded_workers(context_.get_workers(), manifest_.header(),
                                                         request_.record_count() * request_.record_size())
                                 : failed_workers_;
-    const DiskIdSet full_disks =
-        find_full_disks(context_, manifest_.header().replica_count(), plan_space, avoided_workers);
+    DiskIdSet full_disks = find_full_disks(context_, manifest_.header().replica_count(), plan_space, avoided_workers);
     if (tallies_.empty())
       check_rack_protection(manifest_.header(), context_.find_replaced_dataset(), context_.get_workers(), full_disks);
     const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers(), avoided_workers, full_disks);

@@ -100,7 +100,7 @@ void Ingest::place_within_space(const std::function<void(const ReplicaPlacement&
     place_files(exclude_disks(placement, failed_disks_));
     return add_rack_parity_space(header_, placement, context_.get_workers(), compute_space());
   };
-  const DiskIdSet full_disks = find_full_disks(context_, header_.parity_count() + 1, plan_space);
+  DiskIdSet full_disks = find_full_disks(context_, header_.parity_count() + 1, plan_space);
   if (indexes_by_file_id_.empty())
     check_rack_protection(header_, context_.find_replaced_dataset(), context_.get_workers(), full_disks);
   place_files(exclude_disks(make_nonempty_placement(context_.get_workers(), {}, full_disks), failed_disks_));

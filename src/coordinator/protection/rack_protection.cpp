@@ -7,6 +7,7 @@
 #include "coordinator/health/racks.h"
 #include "coordinator/protection/encoding_tasks.h"
 #include "coordinator/tasks/worker_selection.h"
+#include "storage/parity/codec.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -29,6 +30,33 @@ bool must_keep_rack_protection(const ManifestPointer& replaced, const WorkerMap&
   return Protection(storage::ParityIndex(replaced), workers, is_known, &WorkerInfo::rack).get_dataset_tolerance() > 0;
 }
 
+std::string describe_receiver_obstacle(const pb::DatasetHeader& header, std::span<const WorkerInfo* const> receivers) {
+  std::vector<std::string_view> racks;
+  std::map<std::string_view, std::set<std::string_view>> domains_by_rack;
+  int max_domain_count = 0;
+  for (const WorkerInfo* worker : receivers) {
+    racks.push_back(worker->rack);
+    domains_by_rack[worker->rack].insert(worker->failure_domain);
+    max_domain_count = std::max(max_domain_count, static_cast<int>(domains_by_rack[worker->rack].size()));
+  }
+  // Any placement in distinct failure domains survives such racks.
+  if (domains_by_rack.size() > 1 && max_domain_count <= get_requested_tolerance(header)) return {};
+  for (const WorkerInfo* worker : receivers) {
+    if (worker->rack.empty()) return fmt::format("worker {} has no rack; set it, or drain the worker", worker->name);
+  }
+  if (!can_replicas_cross_racks(racks, plan::kMaxKeptRackFraction)) {
+    return fmt::format(
+        "one rack has over {:.0f}% of the worker_count={} that accept data; add workers to other racks, or drain some "
+        "of that rack",
+        100 * plan::kMaxKeptRackFraction, racks.size());
+  }
+  if (header.parity_count() > 0 &&
+      !plan::can_spread_over_racks(list_locations(receivers), plan::RackPolicy::kRequiredSpread)) {
+    return "parity needs each failure_domain to lie in one rack; ask for replicas";
+  }
+  return {};
+}
+
 }  // namespace
 
 bool survives_rack_loss(const ManifestPointer& manifest, const WorkerMap& workers) {
@@ -43,44 +71,33 @@ void inherit_rack_protection(const ManifestPointer& replaced, const WorkerMap& w
 
 std::string describe_rack_obstacle(const pb::DatasetHeader& header, const WorkerMap& workers,
                                    const DiskIdSet& full_disks) {
+  std::vector<const WorkerInfo*> receivers = list_writable_workers(workers);
+  std::erase_if(receivers, [&](const WorkerInfo* worker) { return worker->list_writable_disks(full_disks).empty(); });
+  return describe_receiver_obstacle(header, receivers);
+}
+
+bool needs_replicas_for_racks(const ManifestPointer& replaced, const WorkerMap& workers) {
+  if (!replaced || replaced->header().parity_count() > 0) return false;
   std::vector<const WorkerInfo*> receivers;
-  std::vector<std::string_view> racks;
-  std::map<std::string_view, std::set<std::string_view>> domains_by_rack;
-  int max_domain_count = 0;
-  for (const WorkerInfo* worker : list_writable_workers(workers)) {
-    if (worker->list_writable_disks(full_disks).empty()) continue;
-    if (worker->rack.empty()) return fmt::format("worker {} has no rack; set it, or drain the worker", worker->name);
-    receivers.push_back(worker);
-    racks.push_back(worker->rack);
-    domains_by_rack[worker->rack].insert(worker->failure_domain);
-    max_domain_count = std::max(max_domain_count, static_cast<int>(domains_by_rack[worker->rack].size()));
+  for (const auto& [name, worker] : workers) {
+    if (!worker.rack.empty()) receivers.push_back(&worker);
   }
-  // Any placement in distinct failure domains survives such racks.
-  if (domains_by_rack.size() > 1 && max_domain_count <= get_requested_tolerance(header)) return {};
-  if (!can_replicas_cross_racks(racks, plan::kMaxKeptRackFraction)) {
-    return fmt::format("one rack has over {:.0f}% of the worker_count={} that accept data",
-                       100 * plan::kMaxKeptRackFraction, racks.size());
-  }
-  if (header.parity_count() > 0 &&
-      !plan::can_spread_over_racks(list_locations(receivers), plan::RackPolicy::kRequiredSpread)) {
-    return "parity needs each failure_domain to lie in one rack; ask for replicas";
-  }
-  return {};
+  pb::DatasetHeader encoded;
+  encoded.set_parity_count(storage::kMaxParityCount);
+  return !describe_receiver_obstacle(encoded, receivers).empty() &&
+         describe_receiver_obstacle(replaced->header(), receivers).empty() &&
+         get_requested_tolerance(replaced->header()) > 0 && must_keep_rack_protection(replaced, workers);
 }
 
 void check_rack_protection(const pb::DatasetHeader& header, const ManifestPointer& replaced, const WorkerMap& workers,
-                           const DiskIdSet& full_disks) {
+                           DiskIdSet& full_disks) {
   if (!header.keeps_rack_protection() || !replaced || replaced->header().tally().record_count() == 0) return;
-  const std::string obstacle = describe_rack_obstacle(header, workers, full_disks);
-  if (obstacle.empty() || !survives_rack_loss(replaced, workers)) return;
-  const std::string refusal =
-      fmt::format("the output cannot survive the loss of a rack, and would replace dataset {}, which does",
-                  replaced->header().name());
+  if (describe_rack_obstacle(header, workers, full_disks).empty() || !survives_rack_loss(replaced, workers)) return;
   if (const std::string cause = describe_rack_obstacle(header, workers); !cause.empty()) {
-    throw RefusedError("{}: {}", refusal, cause);
+    throw RefusedError("the output cannot survive the loss of a rack, and would replace dataset {}, which does: {}",
+                       replaced->header().name(), cause);
   }
-  throw InsufficientSpaceError("{}: not enough disk space on {} disks, among them worker {} disk {}", refusal,
-                               full_disks.size(), full_disks.begin()->first, full_disks.begin()->second);
+  full_disks.clear();
 }
 
 SpaceRequirement add_rack_parity_space(const pb::DatasetHeader& header, const ReplicaPlacement& placement,

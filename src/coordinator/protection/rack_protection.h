@@ -20,10 +20,15 @@ void inherit_rack_protection(const ManifestPointer& replaced, const WorkerMap& w
 std::string describe_rack_obstacle(const pb::DatasetHeader& header, const WorkerMap& workers,
                                    const DiskIdSet& full_disks = {});
 
+// Returns whether `replaced`, which may be null, has to survive a rack by its replicas, because parity cannot. Workers
+// that are down or draining count, since no repair turns parity back into replicas.
+bool needs_replicas_for_racks(const ManifestPointer& replaced, const WorkerMap& workers);
+
 // For the admission of a job. Throws RefusedError if `header` has keeps_rack_protection and such an obstacle, and
-// `replaced` survives the loss of a rack now. Throws InsufficientSpaceError if only `full_disks` are the obstacle.
+// `replaced` survives the loss of a rack now. Clears `full_disks` if only they are the obstacle: the job needs them,
+// so its reservation waits for their space, or names the short ones.
 void check_rack_protection(const pb::DatasetHeader& header, const ManifestPointer& replaced, const WorkerMap& workers,
-                           const DiskIdSet& full_disks);
+                           DiskIdSet& full_disks);
 
 // `space` holds the data files of a load on `placement`. Adds their parity if `header` has keeps_rack_protection,
 // because narrow groups can take as much space as the data.

@@ -48,18 +48,6 @@ bool resolve_parity(const pb::SortRequest& request, bool is_default, const Worke
   return request.parity() || (request.replica_count() == 0 && is_default);
 }
 
-// Returns whether `replaced` survives a rack by its replicas, on workers on which parity cannot.
-bool needs_replicas_for_racks(const ManifestPointer& replaced, const WorkerMap& workers) {
-  if (!replaced || replaced->header().parity_count() > 0) return false;
-  pb::DatasetHeader replicated = replaced->header();
-  pb::DatasetHeader encoded;
-  encoded.set_parity_count(storage::kMaxParityCount);
-  if (describe_rack_obstacle(encoded, workers).empty() || !describe_rack_obstacle(replicated, workers).empty())
-    return false;
-  inherit_rack_protection(replaced, workers, replicated);
-  return replicated.keeps_rack_protection();
-}
-
 // Returns the shape of the records that are left to write.
 plan::SortShape get_unfinished_shape(const SortParameters& parameters, WorkerList candidates,
                                      std::optional<std::uint64_t> finished_record_count) {
@@ -294,9 +282,14 @@ pb::DatasetHeader describe_output_protection(const plan::SortShape& shape) {
 }
 
 SortAdmission plan_admission(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
-                             const std::string& job_id, std::optional<std::uint64_t> finished_record_count) {
+                             const std::string& job_id, std::optional<std::uint64_t> finished_record_count,
+                             const ManifestPointer& replaced) {
   const plan::SortShape unfinished_shape = get_unfinished_shape(parameters, candidates, finished_record_count);
   SortAdmission admission{.full_disks = find_full_disks(unfinished_shape, candidates, ledger, job_id)};
+  if (!finished_record_count) {
+    check_rack_protection(describe_output_protection(parameters.shape), replaced, ledger.get_workers(),
+                          admission.full_disks);
+  }
   const std::vector<const WorkerInfo*> receivers = list_receivers(candidates, admission.full_disks);
   plan::SortShape shape = fit_protection(parameters.shape, receivers);
   if (finished_record_count.value_or(0) > 0) {
@@ -357,9 +350,8 @@ pb::Prediction check_and_predict_sort(const SortParameters& parameters, const Ma
   if (const std::optional<UnmetPrecondition> precondition = find_unmet_precondition(parameters, workers)) {
     throw Error(ErrorCode::kFailed, "{}", precondition->description);
   }
-  const SortAdmission admission =
-      plan_admission(parameters, list_sort_candidates(parameters, workers, ledger, ""), ledger, "");
-  check_rack_protection(describe_output_protection(parameters.shape), replaced, workers, admission.full_disks);
+  const SortAdmission admission = plan_admission(parameters, list_sort_candidates(parameters, workers, ledger, ""),
+                                                 ledger, "", std::nullopt, replaced);
   ledger.check_space("", admission.requirement);
   pb::Prediction prediction = admission.model.prediction;
   if (std::string cause = describe_uneven_input(parameters, workers); !cause.empty())

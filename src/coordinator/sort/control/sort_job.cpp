@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/protection/rack_protection.h"
 #include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/sort_progress.h"
 #include "coordinator/sort/unique_keys.h"
@@ -215,13 +214,9 @@ void SortJob::start_round() {
   }
   pb::RoundPlan plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults());
   const std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
-  const SortAdmission admission =
-      plan_admission(parameters_, receivers, context_.get_space_ledger(), context_.get_job_id(),
-                     is_admitted_ ? std::optional(count_finished_records(progress_)) : std::nullopt);
-  if (!is_admitted_) {
-    check_rack_protection(describe_output_protection(parameters_.shape), context_.find_replaced_dataset(),
-                          context_.get_workers(), admission.full_disks);
-  }
+  const SortAdmission admission = plan_admission(
+      parameters_, receivers, context_.get_space_ledger(), context_.get_job_id(),
+      is_admitted_ ? std::optional(count_finished_records(progress_)) : std::nullopt, context_.find_replaced_dataset());
   exclude_full_disks(admission.full_disks, context_.get_workers(), plan);
   if (!admission.full_disks.empty()) {
     const auto& [worker, disk_index] = *admission.full_disks.begin();
