@@ -24,15 +24,19 @@ without read permission for a deleted one, which an independent tester of the cl
 compared by its `stat`.
 
 Any such directory then failed the rerun, even an unrelated one, while an unreadable root still hid a correction, as an
-independent tester of the connectors, a model, found. The manifest now stores a fingerprint of each directory that had
-files, and the worker reports those that it may not read. The rerun exits with 2 if one is both. The mount point of a
-missing volume does not count. New files in another unreadable directory go unnoticed, like those of a down worker.
+independent tester of the connectors, a model, found. The worker now reports each directory that it may not read, except the
+mount point of a missing volume. The rerun exits with 2, unless all copied files are listed and have the expected count.
+Excusing every directory that had no input was tried and undone: a tester of that fix, a model, showed that it hid a new
+delivery. So without a count an unrelated directory still fails the rerun, which has an expected failure.
+
+That tester also found that an absolute pattern skipped a link whose target lies below an unreadable directory of a root,
+so that even a first import left out files. Such a link is now resolved up to the root, and the walk reports the error.
 
 A correction on a worker that is down, or on a hung root, is noticed only by a rerun after its return. No fix is
 possible: a worker that dies just after a correction has sent the same messages as one that dies without it, and the
 rerun must exit with 0 in the second case.
 
-**Cost.** 8 bytes in the manifest for each file and directory, or 16 for each mirror. The first rerun beside a hung root can exit with
+**Cost.** 8 bytes in the manifest for each file, or 16 for each mirror. The first rerun beside a hung root can exit with
 5. A rerun without a count after a partial cleanup exits with 3, where it exited with 0.
 
 **Tests.** `test_copied_import_reruns.py` and `test_unusable_import_roots.py`.

@@ -9,6 +9,7 @@
 **Fix.** An `unexport` by age does not wait for such an export in another directory, which is too recent for it in either
 order. Nor does a job with a relative path wait for such an export to an absolute one, or vice versa, unless the absolute
 path contains the first component of the other. If they meet through a symbolic link, the workers refuse the earlier job.
+`unexport --older-than 0s` always waits, because its absolute path may be a root.
 
 **Cost.** The `unexport` can remove an old export that the waiting one was to replace.
 

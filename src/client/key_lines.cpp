@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <locale>
+#include <set>
 #include <unordered_set>
 
 #include "util/error.h"
@@ -125,24 +126,27 @@ std::optional<std::string_view> find_stray_characters(std::string_view line, int
 }
 
 std::vector<std::string> list_first_values(std::string_view line, int field_count) {
-  if (std::ranges::count(line, '\t') >= field_count || line.find('"') != std::string_view::npos ||
-      has_invisible_character(line) || has_control_character(line)) {
+  constexpr std::string_view kSeparators = "\t,;";
+  const auto is_alphanumeric = [](char character) { return std::isalnum(character, std::locale::classic()); };
+  const auto is_plain = [&](char character) {
+    return is_alphanumeric(character) || character == ' ' || character == '-' ||
+           kSeparators.find(character) != std::string_view::npos;
+  };
+  const std::string_view text = line.substr(line.starts_with('\'') ? 1 : 0);
+  if (std::ranges::count(line, '\t') >= field_count || text.empty() || !is_alphanumeric(text.front()) ||
+      !std::ranges::all_of(text, is_plain)) {
     return {};
   }
-  const bool is_tab_separated = line.find('\t') != std::string_view::npos;
-  const std::string_view column = line.substr(0, line.find('\t'));
-  std::vector<std::string> values;
-  for (std::size_t end = 0; end <= column.size(); ++end) {
-    if (end < column.size() && (is_tab_separated || (column[end] != ',' && column[end] != ';'))) continue;
-    const std::string_view value = column.substr(0, end);
-    if (trim_characters(value, "'").empty()) return {};
-    // A key may itself begin or end with an apostrophe.
-    for (const std::string_view candidate :
-         {value, value.substr(value.starts_with('\'') ? 1 : 0), trim_characters(value, "'")}) {
-      if (std::ranges::count(values, candidate) == 0) values.emplace_back(candidate);
+  std::set<std::string> values;
+  for (std::size_t start = 0; start < text.size();) {
+    const std::size_t end = std::min(text.find_first_of(kSeparators, start), text.size());
+    for (const std::string_view value : {line.substr(0, line.size() - text.size() + end), text.substr(0, end),
+                                         trim_characters(text.substr(start, end - start), " ")}) {
+      if (!value.empty()) values.emplace(value);
     }
+    start = end + 1;
   }
-  return values;
+  return {values.begin(), values.end()};
 }
 
 std::vector<std::string> split_key_values(std::string_view line, std::size_t field_count) {

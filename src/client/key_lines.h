@@ -24,7 +24,7 @@ std::vector<KeyLine> split_key_lines(std::string_view bytes);
 std::optional<std::string_view> find_stray_characters(std::string_view line, int field_count);
 
 // For a line with stray characters, returns each value that its first key field can have without them. Returns none
-// unless they are only column separators and enclosing apostrophes.
+// unless the line has only ASCII letters, digits, blanks, hyphens, column separators and one leading apostrophe.
 std::vector<std::string> list_first_values(std::string_view line, int field_count);
 
 // Returns the values of `line` for the first key fields. A tab in the last key field is part of its value.

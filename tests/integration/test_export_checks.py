@@ -238,3 +238,16 @@ def test_export_that_lies_only_on_a_down_worker_is_reported(start_cluster):
     cluster.start()
     cluster.run("unexport", "night")
     assert list_exported_files(list_export_directories(cluster)) == []
+
+
+def test_unexport_of_an_absolute_root_stays_behind_a_waiting_export(cluster):
+    root = cluster.directory / "shared"
+    restart_with_roots(cluster, lambda _: [root])
+    cluster.put_bytes("scratch", RECORDS, "--replicas", 1)
+    cluster.kill_workers_and_wait(2)
+    cluster.run("export", "scratch", "night", "--job-id", "first", "--detach")
+    cluster.run("unexport", root, "--older-than", "0s", "--job-id", "second", "--detach")
+    cluster.start()
+    for job_id in ("first", "second"):
+        cluster.run("wait", job_id)
+    assert list_exported_files([root / "night"]) == []

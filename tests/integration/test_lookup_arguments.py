@@ -144,3 +144,12 @@ def test_key_with_a_separator_is_refused_only_if_its_first_column_has_records(cl
         error = cluster.run(*arguments, stdin_bytes=keys + line, expected_exit_code=EXIT_INVALID_INPUT).stderr
         assert "line 8" in error
     assert "of a tab" in cluster.run(*arguments, stdin_bytes=b"7,ROE,01", expected_exit_code=EXIT_INVALID_INPUT).stderr
+
+
+def test_quoted_or_misplaced_key_that_has_records_is_refused(cluster):
+    cluster.put_bytes("input", b"ANN       01BOB       01O'BRIEN   01", "--record-size", 12)
+    cluster.run("sort", "input", "sorted", "--key", "0:10", "--key", "10:2")
+    lines = ["'BOB'  ", "'O''BRIEN'", " 'BOB',", "('BOB'),", "'BOB');", "(BOB),", " BOB,", "'BOB  ", "7,BOB", "7; BOB;"]
+    for line in lines:
+        options = {"stdin_bytes": f"ANN\n{line}\n".encode(), "expected_exit_code": EXIT_INVALID_INPUT}
+        assert "line 2" in cluster.run("get", "sorted", "-", "--keys-from", "-", **options).stderr

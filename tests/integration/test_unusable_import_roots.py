@@ -17,9 +17,9 @@ RECORDS = make_records(300)
 IMPORT = ["import", "raw", "--glob", "*/part", "--parity", "--job-id", "import"]
 
 
-def import_files(cluster):
+def import_files(cluster, *options):
     paths = [cluster.write_import_file(index, 0, "night/part", RECORDS) for index in range(3)]
-    cluster.run(*IMPORT)
+    cluster.run(*IMPORT, *options)
     return paths
 
 
@@ -67,19 +67,53 @@ def test_unmounted_volume_below_a_root_is_no_empty_directory(start_cluster):
         cluster.run("import", "raw", "--glob", "*/part", expected_exit_code=EXIT_FAILED)
 
 
-@pytest.mark.parametrize("is_root", [True, False], ids=["root", "unrelated-directory"])
-def test_unreadable_directory_fails_a_rerun_only_if_it_has_input(start_cluster, is_root):
+@pytest.mark.parametrize("is_root, options", [
+    (True, []),
+    (True, ["--expect-files", 3]),
+    (False, ["--expect-files", 3]),
+    pytest.param(False, [], marks=pytest.mark.xfail(strict=True, reason="the directory may have new input")),
+], ids=["root", "root-with-count", "unrelated-directory-with-count", "unrelated-directory"])
+def test_unreadable_directory_fails_a_rerun_only_if_it_has_input(start_cluster, is_root, options):
     cluster = start_cluster(nodes=3, disks=1)
     restart_with_permission_checks(cluster)
-    path = import_files(cluster)[0]
+    path = import_files(cluster, *options)[0]
     if is_root:
         path.write_bytes(RECORDS[:1000])
     directory = path.parents[1] / ("" if is_root else "private")
     directory.mkdir(exist_ok=True)
     directory.chmod(0)
-    exit_code = cluster.run(*IMPORT, expected_exit_code=None).exit_code
+    exit_code = cluster.run(*IMPORT, *options, expected_exit_code=None).exit_code
     directory.chmod(0o700)
     assert (exit_code != 0) == is_root
+
+
+@pytest.mark.parametrize("options", [[], ["--expect-files", 3]], ids=["any-count", "expected-count"])
+def test_rerun_fails_if_a_new_unreadable_directory_replaces_a_delivery(start_cluster, options):
+    cluster = start_cluster(nodes=3, disks=1)
+    restart_with_permission_checks(cluster)
+    for path in import_files(cluster, *options):
+        path.unlink()
+    directory = cluster.write_import_file(0, 0, "corrected/part", RECORDS[:1000]).parent
+    directory.chmod(0)
+    result = cluster.run(*IMPORT, *options, expected_exit_code=None)
+    directory.chmod(0o700)
+    assert result.exit_code == EXIT_INVALID_INPUT and "may not list" in result.stderr
+
+
+@pytest.mark.parametrize("parent_index", [1, 2], ids=["directory", "root"])
+def test_unreadable_parent_of_a_link_target_fails_an_import_and_its_rerun(start_cluster, parent_index):
+    cluster = start_cluster(nodes=3, disks=1)
+    restart_with_permission_checks(cluster)
+    paths = [cluster.write_import_file(index, 0, "feeds/night/part", RECORDS) for index in range(3)]
+    for index, path in enumerate(paths):
+        (cluster.directory / f"latest-{index}").symlink_to(path.parent)
+    pattern = ["--glob", cluster.directory / "latest-*/part"]
+    rerun = ["import", "raw", *pattern, "--parity", "--job-id", "import", "--expect-files", 3]
+    cluster.run(*rerun)
+    paths[1].parents[parent_index].chmod(0)
+    results = [cluster.run(*command, expected_exit_code=None) for command in (rerun, ["import", "other", *pattern])]
+    paths[1].parents[parent_index].chmod(0o700)
+    assert [result.exit_code for result in results] == [EXIT_INVALID_INPUT] * 2
 
 
 def test_mount_point_without_permissions_does_not_fail_a_rerun(start_cluster):

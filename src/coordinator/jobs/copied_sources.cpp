@@ -56,16 +56,12 @@ std::size_t count_source_files(const pb::Manifest& manifest) {
   return source_ids.size();
 }
 
-bool is_complete_listing(const pb::SourceFiles& files, const TaskOutcome& listing) {
-  const pb::DatasetTaskResult& result = listing.report.dataset_result();
-  return listing.has_succeeded() &&
-         (!result.has_skipped_roots() || std::ranges::count(result.complete_roots(), files.import_root()) > 0);
-}
-
 // Returns whether `listings` would have `files` if they existed.
 bool is_covered_by_listings(const pb::SourceFiles& files, const TaskOutcomes& listings, const WorkerMap& workers) {
   const auto is_complete = [&](const TaskOutcomes::value_type& entry) {
-    return is_complete_listing(files, entry.second);
+    const pb::DatasetTaskResult& result = entry.second.report.dataset_result();
+    return entry.second.has_succeeded() &&
+           (!result.has_skipped_roots() || std::ranges::count(result.complete_roots(), files.import_root()) > 0);
   };
   if (files.worker().empty()) return std::ranges::any_of(listings, is_complete);
   const auto listing = listings.find(files.worker());
@@ -83,39 +79,14 @@ std::uint64_t find_latest_ctime_ns(const TaskOutcome& listing) {
   return ctime_ns;
 }
 
-// Returns a directory that the worker may not read, and below which some of `files` may lie.
-std::optional<std::string> find_forbidden_directory(const pb::SourceFiles& files, const TaskOutcome& listing) {
-  const auto& directories = listing.report.dataset_result().forbidden_directories();
-  if (directories.empty()) return std::nullopt;
-  const std::vector<std::uint64_t> fingerprints = parse_fingerprints(files.directory_fingerprints());
-  for (const std::string& directory : directories) {
-    if (fingerprints.empty() || std::ranges::count(fingerprints, compute_fingerprint(directory)) > 0) return directory;
-  }
-  return std::nullopt;
-}
-
-// Such a directory may hide a correction. Of a shared one, one worker's listing is enough.
-void refuse_forbidden_directories(const pb::SourceFiles& files, const TaskOutcomes& listings) {
-  std::string failure;
+// An unreadable directory may hide a correction or a new delivery.
+void refuse_forbidden_directories(const TaskOutcomes& listings) {
   for (const auto& [worker, outcome] : listings) {
-    if (!files.worker().empty() && files.worker() != worker) continue;
-    if (const std::optional<std::string> directory = find_forbidden_directory(files, outcome)) {
-      failure = attribute_error(worker, fmt::format("cannot list {:?}: Permission denied", *directory));
-    } else if (is_complete_listing(files, outcome)) {
-      return;
-    }
-  }
-  if (!failure.empty()) throw InvalidInputError("the input of the earlier import cannot be checked: {}", failure);
-}
-
-// Adds the directories between the root and the file, unless `known_directories` has them.
-void add_directories(const std::string& path, std::size_t root_size, std::set<std::string>& known_directories,
-                     pb::SourceFiles& files) {
-  for (std::size_t end = path.rfind('/'); end != std::string::npos && end + 1 >= root_size;
-       end = end == 0 ? std::string::npos : path.rfind('/', end - 1)) {
-    const std::string directory = path.substr(0, end + 1);
-    if (!known_directories.insert(directory).second) return;
-    append_fingerprint(compute_fingerprint(directory), *files.mutable_directory_fingerprints());
+    const auto& directories = outcome.report.dataset_result().forbidden_directories();
+    if (directories.empty()) continue;
+    throw InvalidInputError(
+        "the input of the earlier import cannot be checked: worker {} may not list {:?}: Permission denied", worker,
+        directories[0]);
   }
 }
 
@@ -167,14 +138,12 @@ void set_source_files(const pb::ImportRequest& request, const TaskOutcomes& list
     if (is_shared && worker != listings.begin()->first) continue;
     const std::vector<pb::DiskStatus>& disks = workers.at(worker).disks;
     std::map<std::pair<std::uint64_t, std::string>, pb::SourceFiles> files_by_location;
-    std::map<const pb::SourceFiles*, std::set<std::string>> directories;
     for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
       const bool has_disk = !is_shared && listed.disk_index() < disks.size();
       const std::string& path = listed.matched_path();
       const std::string root = path.substr(0, path.size() - listed.relative_path().size());
       pb::SourceFiles& files = files_by_location[{has_disk ? disks[listed.disk_index()].disk_id() : 0, root}];
       append_fingerprint(compute_file_fingerprint(request, worker, listed), *files.mutable_fingerprints());
-      add_directories(path, root.size(), directories[&files], files);
       if (request.mode() == pb::ImportRequest::mirrored) {
         append_fingerprint(compute_fingerprint(listed.relative_path()), *files.mutable_path_fingerprints());
       }
@@ -196,11 +165,9 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
                                                 const WorkerMap& workers) {
   // Release 0.4.1 and earlier ones stored only the latest ctime on each worker.
   if (copy.source_files().empty()) {
+    refuse_forbidden_directories(listings);
     const auto& ctimes_ns = copy.header().source_fingerprints();
     for (const auto& [worker, outcome] : listings) {
-      pb::SourceFiles unknown_files;
-      unknown_files.set_worker(worker);
-      refuse_forbidden_directories(unknown_files, listings);
       if (find_latest_ctime_ns(outcome) > (ctimes_ns.contains(worker) ? ctimes_ns.at(worker) : 0)) {
         return describe_changed_files(worker);
       }
@@ -210,7 +177,6 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
   std::unordered_map<std::uint64_t, std::uint64_t> source_ids_by_fingerprint;
   std::unordered_map<std::uint64_t, bool> is_missing_by_source_id;
   for (const pb::SourceFiles& files : copy.source_files()) {
-    refuse_forbidden_directories(files, listings);
     const bool is_covered = is_covered_by_listings(files, listings, workers);
     const std::vector<std::uint64_t> fingerprints = parse_fingerprints(files.fingerprints());
     const std::vector<std::uint64_t> source_ids = list_source_ids(files);
@@ -222,6 +188,7 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
   const std::vector<std::uint64_t> content_fingerprints =
       parse_fingerprints(copy.source_files(0).content_fingerprints());
   std::string remaining_path;
+  std::unordered_set<std::uint64_t> listed_source_ids;
   for (const auto& [worker, outcome] : listings) {
     for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
       const auto entry = source_ids_by_fingerprint.find(compute_file_fingerprint(request, worker, listed));
@@ -231,20 +198,25 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
         return describe_changed_files(worker);
       }
       is_missing_by_source_id.at(entry->second) = false;
+      listed_source_ids.insert(entry->second);
       if (remaining_path.empty()) remaining_path = worker + ":" + listed.matched_path();
     }
   }
+  // If all copied files are there, an expected count proves that there are no others.
+  const bool has_count = has_expected_count(repetition) || has_expected_count(request);
+  const bool has_other_count =
+      (repetition.has_expected_file_count() && repetition.expected_file_count() != is_missing_by_source_id.size()) ||
+      (repetition.has_expected_record_count() &&
+       repetition.expected_record_count() != copy.header().tally().record_count());
+  if (!has_count || has_other_count || listed_source_ids.size() < is_missing_by_source_id.size())
+    refuse_forbidden_directories(listings);
   const auto missing_count =
       std::ranges::count_if(is_missing_by_source_id, [](const auto& entry) { return entry.second; });
   if (missing_count == 0 || remaining_path.empty()) return std::nullopt;
   std::string reason = fmt::format("{} of the file_count={} files that were copied into dataset {} are gone",
                                    missing_count, is_missing_by_source_id.size(), copy.header().name());
-  if ((repetition.has_expected_file_count() && repetition.expected_file_count() != is_missing_by_source_id.size()) ||
-      (repetition.has_expected_record_count() &&
-       repetition.expected_record_count() != copy.header().tally().record_count())) {
-    return reason;
-  }
-  if (has_expected_count(repetition) || has_expected_count(request)) return std::nullopt;
+  if (has_other_count) return reason;
+  if (has_count) return std::nullopt;
   throw RefusedError(
       "{}, but others such as {:?} remain; to keep the dataset, delete those too, or to replace it by them, pass "
       "--retry-failed and their count as --expect-files",

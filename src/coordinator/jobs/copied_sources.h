@@ -24,7 +24,8 @@ void set_source_files(const pb::ImportRequest& request, const TaskOutcomes& list
 // Files that are gone were either withdrawn, or deleted because the copy does not need them. If all are gone, the copy
 // is current. If only some are, the expected counts of `repetition`, or else of `request`, decide: it is current if it
 // has them. Without any count, this throws RefusedError. The files of a worker without a complete listing, and of a
-// failed or replaced disk, are not gone. Throws InvalidInputError if a worker may not read a directory that had files.
+// failed or replaced disk, are not gone. Throws InvalidInputError if a worker may not read a directory, unless there is
+// a count and all copied files are listed.
 std::optional<std::string> compare_source_files(const pb::ImportRequest& request, const pb::ImportRequest& repetition,
                                                 const pb::Manifest& copy, const TaskOutcomes& listings,
                                                 const WorkerMap& workers);

@@ -105,7 +105,9 @@ void JobScheduler::sort_by_rank() {
         // An export that has not begun is too recent for such an unexport in either order.
         const bool selects_by_age = later_job->get_request().unexport().older_than_seconds() > 0;
         if (selects_by_age && prefix != later_prefix && (*job)->is_waiting_for_input()) continue;
-        if ((*job)->is_waiting_for_input() && !may_be_removed && are_in_other_directories(prefix, later_prefix))
+        if ((*job)->is_waiting_for_input() && !may_be_removed &&
+            !later_job->get_request().unexport().has_older_than_seconds() &&
+            are_in_other_directories(prefix, later_prefix))
           continue;
         earlier_exports_[later_job] = *job;
         rank = std::max(rank, ranks_.at(later_job));

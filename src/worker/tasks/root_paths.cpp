@@ -61,12 +61,21 @@ bool leads_to_root(const fs::path& path, const PathList& roots) {
   return std::ranges::any_of(roots, [&](const fs::path& root) { return storage::is_within_directory(root, path); });
 }
 
+std::string resolve_path_prefix(const fs::path& prefix, const PathList& roots);
+
 // Resolves the symbolic links of a path on its way to a root. It does not access a root, which may hang.
+// NOLINTNEXTLINE(misc-no-recursion): a cycle of links fails with ELOOP.
 fs::path resolve_outside_path(const fs::path& path, const PathList& roots) {
-  return leads_to_root(path, roots) ? path : io::get_file_system().weakly_canonical(path).value_or(path);
+  if (leads_to_root(path, roots)) return path;
+  if (std::optional<fs::path> resolved = io::get_file_system().weakly_canonical(path)) return *std::move(resolved);
+  // A link may lead below an unreadable directory of a root, which the walk has to report.
+  const std::optional<fs::path> target = errno == EACCES ? io::get_file_system().readlink(path) : std::nullopt;
+  if (!target) return path;
+  return fs::path(resolve_path_prefix(path.parent_path() / *target / "", roots)).lexically_normal().parent_path();
 }
 
 // Resolves the symbolic links of an absolute prefix up to the root that it enters. A client can create those below it.
+// NOLINTNEXTLINE(misc-no-recursion): see resolve_outside_path().
 std::string resolve_path_prefix(const fs::path& prefix, const PathList& roots) {
   fs::path path;
   for (const fs::path& component : prefix.parent_path()) {
@@ -131,7 +140,7 @@ class RootWalker {
   // `path` is the root, or lies below it. Call it once.
   Result walk_path(const fs::path& path, Components pattern) {
     try {
-      if (skip_if_forbidden(root_, F_OK, root_)) return std::move(result_);
+      if (skip_if_forbidden(path, F_OK, path)) return std::move(result_);
       // A root that has disappeared may be an unmounted disk, whose files would be left out silently.
       if (io::get_file_type(root_) != S_IFDIR) {
         throw IoError(
