@@ -46,7 +46,8 @@ lists every recent leader, so a worker that knows another one reveals the snapsh
 
 **Open.** Workers that are down in the snapshot do not count as missing. Counting them was tried, and left a cluster that had shrunk
 unconfirmed for good. The leader does not know that the retry of a forgotten job replaces an export, and refusing every retry would stop
-a nightly script while a rack is down. Both have expected failures.
+a nightly script while a rack is down. A replacement that the snapshot has queued also runs on an unconfirmed catalog, although it was
+cancelled since. Holding it back was not tried: every queued job would wait after a failover with a lost rack. All three have expected failures.
 
 If most workers have missed a revocation, and only they register, every message is the same as in a failover during the outage
 of the others. That cluster must free space, so the outdated workers delete their files. The other workers keep theirs, which a second

@@ -19,6 +19,10 @@ A worker that joins again gets a new ID, but one that is merely newer than the b
 
 A worker whose disks were all replaced after the backup was taken for another machine. The record now has the IDs of the worker's
 former disks. At its address, disks that no worker has had, and that know its membership ID from the previous catalog, are its own.
+A tester of that fix passed off the disk of a removed worker as such a disk, and `import` omitted files. The disks must therefore list only
+members whose disks the catalog knows (`test_disk_of_a_removed_worker_is_another_machine_after_a_restore`).
+
+**Open.** If a worker has joined since the backup, the disks could be its own, so `nodes undrain` is still needed. That is an expected failure.
 
 **Cost.** One list of names in each registration. One small catalog key for each removed worker, which stays.
 

@@ -160,17 +160,43 @@ def swap_disk(cluster, index, output_path, input_path=None):
     (disk / "import").mkdir(parents=True, exist_ok=True)
 
 
-def test_worker_whose_disks_were_replaced_after_the_backup_is_the_same_machine(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
+@pytest.mark.parametrize("has_newer_worker", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the disks may be those of the newer worker"))])
+def test_worker_whose_disks_were_replaced_after_the_backup_is_the_same_machine(
+    start_cluster, tmp_path, has_newer_worker
+):
+    worker_count = 3 if has_newer_worker else 2
+    cluster = start_cluster(nodes=worker_count, disks=1, failure_timeout="2s")
+    if has_newer_worker:
+        cluster.kill_workers_and_wait(2)
+        cluster.run("nodes", "remove", "worker-2")
     cluster.put_bytes("data", RECORDS)
     cluster.write_import_file(0, 0, "part-0", RECORDS)
     run_catalog_command(cluster, "backup", tmp_path / "backup")
     swap_disk(cluster, 1, cluster.directory / "old-disk")
     cluster.start()
     wait_until((cluster.list_disks(1)[0] / "leader.json").exists, "the leader is stored")
-    wait_for_stored_name(cluster, 1, "worker-1")
+    wait_for_stored_name(cluster, 1, f"worker-{worker_count - 1}")
+    if has_newer_worker:
+        cluster.kill("worker", 2)
     restore_backup(cluster, tmp_path / "backup", worker_count=2)
+    cluster.start()
     cluster.run("import", "raw", "--glob", "part-*")
+
+
+def test_disk_of_a_removed_worker_is_another_machine_after_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
+    cluster.write_import_file(0, 0, "part-0", RECORDS)
+    wait_for_stored_name(cluster, 2, "worker-1")
+    swap_disk(cluster, 2, cluster.directory / "removed-disk")
+    cluster.run("nodes", "remove", "worker-2")
+    cluster.put_bytes("data", RECORDS)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    swap_disk(cluster, 1, cluster.directory / "own-disk", cluster.directory / "removed-disk")
+    restore_backup(cluster, tmp_path / "backup", worker_count=1)
+    cluster.start_process("worker", 1)
+    wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker-1 is up")
+    assert "undrain worker-1" in cluster.run("import", "raw", "--glob", "part-*", expected_exit_code=EXIT_FAILED).stderr
 
 
 def test_disks_that_were_replaced_before_the_backup_are_another_machine(start_cluster, tmp_path):

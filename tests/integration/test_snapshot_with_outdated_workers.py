@@ -5,6 +5,7 @@ import json
 import pytest
 from harness.api import Api, configure_coordinator
 from harness.backups import copy_etcd_directory
+from harness.busy_queue import end_blocking_job, start_blocking_job
 from harness.clients import NamedClient
 from harness.exports import list_export_directories, read_latest_export, submit_blocked_export
 from harness.program import EXIT_REFUSED
@@ -175,6 +176,25 @@ def test_only_live_worker_of_a_snapshot_does_not_confirm_it(start_cluster, tmp_p
     client.run("rm", "data")
     cluster.start()
     assert "data" in cluster.list_datasets()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failover must not stop a queued job")
+def test_cancelled_replacement_that_is_revived_deletes_no_export(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s", disk_bandwidth="500MB/s")
+    cluster.put_bytes("data", RECORDS)
+    cluster.run("export", "data", "night")
+    cluster.put_bytes("wrong", make_records(10), "--replicas", 3)
+    start_blocking_job(cluster)
+    cluster.run("export", "wrong", "night", "--replace", "--job-id", "mistake", "--detach")
+    copy_etcd_directory(cluster, tmp_path / "etcd")
+    cluster.kill_workers_and_wait(2)
+    cluster.run("cancel", "mistake")
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    end_blocking_job(cluster)
+    start_workers(cluster, 2)
+    cluster.run("wait", "mistake", expected_exit_code=None)
+    cluster.start()
+    assert read_latest_export(list_export_directories(cluster)) == RECORDS
 
 
 def test_cancelled_revived_export_keeps_its_files(start_cluster, tmp_path):

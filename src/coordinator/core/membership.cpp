@@ -187,11 +187,20 @@ bool Membership::is_other_machine(const WorkerInfo& worker, const pb::Registrati
           (!registration.known_leaders().empty() && !has_disks_newer_than_backup(registration)));
 }
 
-// Such disks know the worker's membership from a previous catalog, and no worker of this one has ever had them.
+// Such disks know the worker's membership from a previous catalog, and no worker of this one has ever had them. They
+// may be those of any other member that they list.
 bool Membership::has_disks_newer_than_backup(const pb::Registration& registration) const {
   if (std::ranges::count(registration.known_leaders(), term_.catalog_id, &pb::StoredLeader::catalog_id) > 0)
     return false;
   if (find_membership_id(registration) != sessions_.at(registration.worker()).membership_id) return false;
+  const pb::WorkerNames& names = registration.worker_names();
+  for (int index = 0; index < std::min(names.names_size(), names.membership_ids_size()); ++index) {
+    const auto member = workers_.find(names.names(index));
+    if (member == workers_.end() || member->second.disks.empty() ||
+        sessions_.at(member->first).membership_id != names.membership_ids(index)) {
+      return false;
+    }
+  }
   return std::ranges::none_of(workers_, [&](const auto& entry) {
     const std::deque<std::uint64_t>& former_ids = sessions_.at(entry.first).former_disk_ids;
     return has_common_disk(entry.second, registration) ||
