@@ -1,7 +1,7 @@
 """A dataset that survives the loss of a rack is replaced only by one that does too."""
 
 import pytest
-from harness.program import EXIT_CANCELLED, EXIT_REFUSED
+from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 from harness.small_disks import set_free_space, use_small_disks
 from harness.stored_files import wait_for_phase
@@ -97,6 +97,15 @@ def test_merge_during_a_drain_does_not_leave_one_copy(start_with_history):
     cluster.run("nodes", "drain", "worker-1")
     result = cluster.run("sort", "history", "history", "--replace", "--replicas", 2, expected_exit_code=EXIT_REFUSED)
     assert "would replace dataset history" in result.stderr and survives_rack_loss(cluster)
+
+
+def test_merge_during_a_drain_does_not_leave_one_copy_without_racks(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1)
+    cluster.put_bytes("history", RECORDS)
+    cluster.run("nodes", "drain", "worker-1")
+    result = cluster.run(*MERGE, "--replicas", 2, expected_exit_code=EXIT_FAILED)
+    assert "would replace dataset history" in result.stderr
+    assert cluster.list_datasets()["history"]["tolerated_loss_count"] == 1
 
 
 def test_default_put_during_a_drain_gets_its_second_replica_afterwards(start_cluster):
@@ -327,6 +336,17 @@ def test_load_is_admitted_only_with_room_for_narrow_groups(small_cluster, comman
     set_free_space(small_cluster, 70e6)
     small_cluster.run(*arguments)
     assert survives_rack_loss(small_cluster)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the parity of unequal racks exceeds its estimate")
+def test_load_on_unequal_racks_is_refused_or_succeeds(start_cluster):
+    """Each worker gets 20 MB of records, and one of them 40 MB of parity."""
+    with use_small_disks(start_with_locations(start_cluster, "aaabb")) as cluster:
+        cluster.put_bytes("history", RECORDS)
+        set_free_space(cluster, 57e6)
+        status = cluster.run_json("generate", "history", "--records", 1_000_000, "--parity", "--replace",
+                                  expected_exit_code=None)
+        assert status["state"] == "succeeded" or "generate" not in status.get("phases", {})
 
 
 def test_parity_is_not_encoded_repeatedly_if_a_rack_has_no_room(small_cluster):
