@@ -27,12 +27,21 @@ independent tester of the connectors, which is a model, showed what that missed:
 | `cp -a` over the directory preserves inodes and mtimes, so the copy was deleted | A cleanup keeps an export whose `_SUCCESS` has a ctime after the job's start |
 | A `touch` made an original stay | The identity has no mtimes |
 | A copy of an export of 0.4.1 was deleted | Such an export counts as a copy |
-| `unexport` of a copy under the original's former name made `nodes remove` forget the original | Only an inspection without copies drops the record of the holders |
+| `unexport` of a copy under the original's former name made `nodes remove` forget the original | Only the inspection of an original drops the record of the holders |
 | That record outlived an export that a user had deleted | If `unexport` has not located a recorded export, it searches all roots, and drops the record if no worker has it |
 | A repeated `export` refused files that tar had restored with whole seconds | `_SUCCESS` also stores the fingerprint of the truncated mtimes |
 
 A restore that skips equal files, as rsync does, changes nothing on the down worker. So before a deferred removal, the
 ledger inspects one worker that has removed its part, and leaves out each export that is back there.
+
+An independent tester of these fixes, which is a model, found four more faults:
+
+| Symptom | Fix |
+| --- | --- |
+| The inspected worker had never had one of the job's exports, or a failover left none to inspect, so a restored part was deleted | The ledger stores such workers for each export, before the removal begins |
+| A new `export` overtook the delayed removal, and was refused | It replaces an unchanged original whose `unexport DIRECTORY` is pending |
+| One copied directory kept the record of a replaced export's holders | Any inspected original drops the record |
+| `chown -R` after the job keeps an original | Open, with an expected failure. It changes only the ctime, exactly as `cp -a` does |
 
 A stored ctime was rejected, because any earlier `chown` or backup of hard links would keep the export. For an export of
 0.4.1, the ctime alone was rejected, because the rename of a parent directory changes none.

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 
 import pytest
 
@@ -13,6 +14,7 @@ from harness.exports import (
     list_exported_files,
     make_exports_importable,
     read_export,
+    read_latest_export,
     restart_with_roots,
     snapshot_files,
     submit_blocked_export,
@@ -310,3 +312,74 @@ def test_unexport_that_is_cancelled_during_its_inspection_removes_nothing(start_
     cluster.resume("worker", 1)
     cluster.run("wait", "removal", expected_exit_code=EXIT_CANCELLED)
     assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
+
+
+def create_backups(cluster, name):
+    directories = list_export_directories(cluster, name)
+    return {path: shutil.copytree(path, cluster.directory / f"copy-{index}") for index, path in enumerate(directories)}
+
+
+def restore_and_start_worker(cluster, backups):
+    """Returns once worker 2 has run its part of the job `removal`."""
+    for directory, backup in backups.items():
+        copy_missing_files(backup, directory)
+    directory = list(backups)[-1]
+    mtime_ns = directory.stat().st_mtime_ns
+    cluster.start()
+    wait_until(lambda: not directory.exists() or directory.stat().st_mtime_ns != mtime_ns, "the removal has begun")
+    wait_for_tasks(cluster, 2, "removal")
+
+
+def test_restored_export_stays_although_the_first_worker_never_had_it(cluster):
+    cluster.run("export", "data", "out/earlier")
+    cluster.kill_workers_and_wait(0)
+    cluster.run("export", "data", "out/night")
+    cluster.start()
+    backups = create_backups(cluster, "out/night")
+    cluster.kill_workers_and_wait(2)
+    cluster.run("unexport", "out", "--older-than", "0s", "--job-id", "removal")
+    restore_and_start_worker(cluster, backups)
+    assert read_latest_export(list(backups)) == OLD_RECORDS
+
+
+def test_restored_export_stays_after_a_failover_during_the_removal(cluster):
+    """The failover hits the step remove in most runs."""
+    for index in range(1200):
+        cluster.write_import_file(index % 3, 0, f"in/{index}", OLD_RECORDS[:1000])
+    cluster.run("import", "small", "--glob", "in")
+    cluster.run("export", "small", "night")
+    backups = create_backups(cluster, "night")
+    cluster.kill_workers_and_wait(2)
+    removal = cluster.spawn("unexport", "night", "--job-id", "removal")
+    deadline = time.monotonic() + 60
+    while any((directory / "_SUCCESS").exists() for directory in list(backups)[:2]):
+        assert time.monotonic() < deadline
+    cluster.kill("coordinator", 0)
+    cluster.start_process("coordinator", 0)
+    removal.wait()
+    restore_and_start_worker(cluster, backups)
+    assert read_latest_export(list(backups)) == 1200 * OLD_RECORDS[:1000]
+
+
+def test_export_replaces_a_part_whose_removal_is_pending(start_cluster):
+    """The removal on worker 2 waits for workers 0 and 1, which are down."""
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", OLD_RECORDS)
+    cluster.run("export", "data", "night")
+    cluster.put_bytes("new", NEW_RECORDS, "--replicas", 3)
+    cluster.kill_workers_and_wait(2)
+    cluster.run("unexport", "night")
+    cluster.kill_workers_and_wait(0, 1)
+    cluster.start_process("worker", 2)
+    wait_until(lambda: cluster.list_nodes()["worker-2"]["state"] == "up", "worker 2 is up")
+    cluster.run("export", "new", "night")
+    assert_same_records(read_export(list_export_directories(cluster)), NEW_RECORDS)
+
+
+def test_holder_of_a_replaced_export_with_a_copied_directory_is_removed_without_force(cluster):
+    cluster.run("export", "data", "night")
+    directory = list_export_directories(cluster)[0]
+    shutil.copytree(directory.rename(cluster.directory / "old-disk"), directory)
+    cluster.kill_workers_and_wait(2)
+    cluster.run("export", "data", "night", "--replace")
+    cluster.run("nodes", "remove", "worker-2")

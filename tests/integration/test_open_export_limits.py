@@ -1,6 +1,8 @@
 """Expected failures for the known issues of exports."""
 
+import os
 import shutil
+import time
 
 import pytest
 
@@ -8,6 +10,7 @@ from harness.exports import list_export_directories, list_exported_files, restar
 from harness.mounts import mount_bindfs, requires_fuse
 from harness.records import make_records
 from harness.small_disks import mount_tmpfs
+from harness.waiting import wait_until
 
 RECORDS = make_records(30_000)
 
@@ -56,3 +59,42 @@ def test_copy_without_birth_times_is_imported_while_a_removal_is_pending(start_c
             cluster.run("import", "archive", "--glob", "copy", "--worker", "worker-0")
         finally:
             cluster.stop()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a chown changes the ctime, as a restore in place does")
+def test_returning_worker_removes_an_export_after_a_chown(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS)
+    cluster.run("export", "data", "night")
+    cluster.kill_workers_and_wait(1)
+    cluster.run("unexport", "night", "--job-id", "removal")
+    [directory] = list_export_directories(cluster)
+    marker = directory / "_SUCCESS"
+    # The kernel's timestamps lag behind the clock.
+    ctime_ns = time.time_ns()
+    while marker.stat().st_ctime_ns <= ctime_ns:
+        os.chown(marker, os.getuid(), -1)
+    mtime_ns = directory.stat().st_mtime_ns
+    cluster.start()
+    wait_until(lambda: not directory.exists() or directory.stat().st_mtime_ns != mtime_ns, "the removal has begun")
+    wait_for_tasks(cluster, 1, "removal")
+    assert not directory.exists()
+
+
+@requires_fuse
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="they have the same name, inode, size and times")
+def test_distinct_files_on_two_new_fuse_volumes_are_imported(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1)
+    volumes = [tmp_path / f"volume-{index}" for index in range(2)]
+    with mount_tmpfs(volumes[0], 4 << 20), mount_tmpfs(volumes[1], 4 << 20):
+        for index in range(40):
+            # The fstat of open() would make a recent kernel use finer timestamps.
+            descriptor = os.open(volumes[index % 2] / f"part-{index // 2}", os.O_CREAT | os.O_WRONLY)
+            os.write(descriptor, RECORDS[index * 1000:index * 1000 + 1000])
+            os.close(descriptor)
+        with mount_bindfs(volumes[0], tmp_path / "mount-0"), mount_bindfs(volumes[1], tmp_path / "mount-1"):
+            try:
+                restart_with_roots(cluster, lambda index: [tmp_path / f"mount-{index}"])
+                cluster.run("import", "raw", "--glob", "part-*")
+            finally:
+                cluster.stop()

@@ -12,7 +12,7 @@ std::string normalize_directory(const std::filesystem::path& directory) { return
 bool is_removed_by(const pb::ExportRecord& record, const pb::ExportTask& task) {
   const std::string directory = normalize_directory(task.directory());
   if (directory == "./" && task.has_max_unix_ms()) return std::cmp_less_equal(record.export_id(), task.max_unix_ms());
-  return std::ranges::count(task.inspected_export_ids(), record.export_id()) > 0 && task.inspected_copy_ids().empty();
+  return std::ranges::count(task.inspected_original_ids(), record.export_id()) > 0;
 }
 
 bool is_selected_by(const pb::ExportRecord& record, const pb::ExportTask& task) {

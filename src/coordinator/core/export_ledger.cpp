@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "util/logging.h"
 
@@ -105,6 +106,19 @@ std::set<std::uint64_t> ExportLedger::list_changing_export_ids() const {
   return export_ids;
 }
 
+void ExportLedger::set_removed_exports(pb::ExportTask& task) const {
+  task.clear_removed_exports();
+  for (const auto& [attempt, cleanup] : cleanups_) {
+    const pb::ExportTask& removal = cleanup.record.task();
+    const bool is_pending = cleanup.record.has_job_ended() && !cleanup.workers.empty();
+    if (!is_pending || removal.mode() != pb::ExportTask::unexport || removal.directory() != task.directory()) continue;
+    // A cleanup that does not compare the ctime would delete the export with any.
+    const std::int64_t max_ctime_ms = removal.has_max_marker_ctime_ms() ? removal.max_marker_ctime_ms() : INT64_MAX;
+    for (const std::uint64_t export_id : removal.inspected_export_ids())
+      (*task.mutable_removed_exports())[export_id] = max_ctime_ms;
+  }
+}
+
 std::map<std::uint64_t, ExportLedger::Cleanup>::iterator ExportLedger::find_running_job(const std::string& job_id) {
   return std::ranges::find_if(cleanups_, [&](const auto& entry) {
     return !entry.second.record.has_job_ended() && entry.second.record.task().marker().job_id() == job_id;
@@ -127,11 +141,14 @@ std::optional<std::uint64_t> ExportLedger::find_settled_attempt() const {
   return is_settled ? std::optional(last_attempt_) : std::nullopt;
 }
 
-std::uint64_t ExportLedger::begin_attempt(pb::ExportTask task) {
+std::uint64_t ExportLedger::begin_attempt(pb::ExportTask task, const WorkersByExportId& holders) {
+  pb::ExportCleanup record;
   if (const auto earlier = find_running_job(task.marker().job_id()); earlier != cleanups_.end()) {
     const pb::ExportTask& earlier_task = earlier->second.record.task();
     add_distinct_ids(*task.mutable_inspected_export_ids(), earlier_task.inspected_export_ids());
     add_distinct_ids(*task.mutable_inspected_copy_ids(), earlier_task.inspected_copy_ids());
+    add_distinct_ids(*task.mutable_inspected_original_ids(), earlier_task.inspected_original_ids());
+    *record.mutable_reference_workers() = earlier->second.record.reference_workers();
     task.set_has_begun_publication(earlier_task.has_begun_publication());
     cleanups_.erase(earlier);
   } else if (cleanups_.size() >= kMaxCleanupCount) {
@@ -146,7 +163,14 @@ std::uint64_t ExportLedger::begin_attempt(pb::ExportTask task) {
   // That number is for the revocation of this attempt.
   last_attempt_ = attempt + 1;
 
-  Cleanup& cleanup = cleanups_[attempt];
+  for (const auto& [export_id, workers] : holders) {
+    auto& names = *(*record.mutable_reference_workers())[export_id].mutable_names();
+    for (const std::string& worker : workers) {
+      if (std::cmp_less(names.size(), kMaxReferenceWorkerCount) && std::ranges::count(names, worker) == 0)
+        *names.Add() = worker;
+    }
+  }
+  Cleanup& cleanup = cleanups_[attempt] = {std::move(record), {}};
   pb::ExportTask& revocation = *cleanup.record.mutable_task() = task;
   revocation.set_step(task.mode() == pb::ExportTask::unexport ? pb::ExportTask::remove : pb::ExportTask::revoke);
   revocation.mutable_marker()->set_attempt(attempt + 1);
@@ -172,7 +196,7 @@ void ExportLedger::stage_success(const std::string& job_id, const std::set<std::
   pb::ExportTask& task = *cleanup.record.mutable_task();
   holders_.stage_removal(task);
   if (task.has_begun_publication()) task.mutable_unsuccessful_attempts()->RemoveLast();
-  if (task.mode() == pb::ExportTask::replace || !task.base_job_id().empty()) {
+  if (task.mode() == pb::ExportTask::replace || !task.base_job_id().empty() || !task.removed_exports().empty()) {
     // It takes the number of the revocation.
     Cleanup& discard = cleanups_[task.marker().attempt()] = {cleanup.record, {}};
     discard.record.mutable_task()->set_step(pb::ExportTask::discard);
@@ -183,13 +207,9 @@ void ExportLedger::stage_success(const std::string& job_id, const std::set<std::
   task.mutable_marker()->set_attempt(task.marker().attempt() - 1);
   for (const std::string& worker : completed_workers) cleanup.workers.erase(worker);
   std::set<std::uint64_t> part_ids;
-  std::set<std::string> reference_workers;
   for (const auto& [worker, part_id] : inspected_parts) {
-    if (part_id == 0 || !completed_workers.contains(worker)) continue;
-    part_ids.insert(part_id);
-    if (reference_workers.size() < kMaxReferenceWorkerCount) reference_workers.insert(worker);
+    if (part_id != 0 && completed_workers.contains(worker)) part_ids.insert(part_id);
   }
-  cleanup.record.mutable_reference_workers()->Assign(reference_workers.begin(), reference_workers.end());
   task.mutable_removed_part_ids()->Assign(part_ids.begin(), part_ids.end());
 }
 
@@ -239,42 +259,51 @@ void ExportLedger::start_task(std::uint64_t attempt, const std::string& worker) 
   Progress& progress = cleanup.workers.at(worker);
   if (!cleanup.record.has_job_ended() || progress.task_id || term_.get_seconds() < progress.start_seconds) return;
   if (!membership_.get_workers().at(worker).is_live) return;
-  // A restore that skips equal files, as rsync does, leaves no trace on `worker`, so a reference worker is asked first.
-  const WorkerMap& workers = membership_.get_workers();
-  std::vector<std::string> reference_workers(cleanup.record.reference_workers().begin(),
-                                             cleanup.record.reference_workers().end());
-  std::erase_if(reference_workers, [&](const std::string& name) { return !workers.contains(name); });
-  if (reference_workers.empty()) return start_cleanup(attempt, worker, cleanup.record.task());
-  std::erase_if(reference_workers, [&](const std::string& name) { return !workers.at(name).is_live; });
-  if (reference_workers.empty()) return;
+  if (cleanup.record.task().step() != pb::ExportTask::remove) return start_cleanup(attempt, worker);
+  // A restore that skips equal files, as rsync does, leaves no trace on `worker`, so reference workers are asked first.
+  const auto is_inspected = [&](const std::string& name) { return progress.inspected_workers.contains(name); };
+  std::string reference_worker;
+  for (const auto& [export_id, workers] : cleanup.record.reference_workers()) {
+    std::vector<std::string> names = list_reference_workers(cleanup, workers);
+    if (names.empty() || std::ranges::any_of(names, is_inspected)) continue;
+    std::erase_if(names, [&](const std::string& name) { return !membership_.get_workers().at(name).is_live; });
+    // The answers so far will be outdated when one of them returns.
+    if (names.empty()) return progress.inspected_workers.clear();
+    reference_worker = names[progress.retry_count % names.size()];
+  }
+  if (reference_worker.empty()) return start_cleanup(attempt, worker);
   pb::ExportTask inspection = cleanup.record.task();
   inspection.set_mode(pb::ExportTask::unexport);
   inspection.set_step(pb::ExportTask::inspect);
-  progress.task_id = tasks_.start_task(term_.environment.generate_id(),
-                                       reference_workers[progress.retry_count % reference_workers.size()],
-                                       make_task_spec(std::move(inspection)),
-                                       std::bind_front(&ExportLedger::handle_reference_report, this, attempt, worker));
+  progress.task_id = tasks_.start_task(
+      term_.environment.generate_id(), reference_worker, make_task_spec(std::move(inspection)),
+      std::bind_front(&ExportLedger::handle_reference_report, this, attempt, worker, reference_worker));
+}
+
+std::vector<std::string> ExportLedger::list_reference_workers(const Cleanup& cleanup,
+                                                              const pb::ExportCleanup::Workers& workers) const {
+  std::vector<std::string> names(workers.names().begin(), workers.names().end());
+  std::erase_if(names, [&](const std::string& name) {
+    return !membership_.get_workers().contains(name) || cleanup.workers.contains(name);
+  });
+  return names;
 }
 
 void ExportLedger::handle_reference_report(std::uint64_t attempt, const std::string& worker,
-                                           const pb::TaskReport& report) {
+                                           const std::string& reference_worker, const pb::TaskReport& report) {
   if (report.state() == pb::TaskReport::running) return;
-  tasks_.release_task(report.task_id());
   Progress& progress = cleanups_.at(attempt).workers.at(worker);
   const bool is_live = membership_.get_workers().contains(worker) && membership_.get_workers().at(worker).is_live;
+  progress.inspected_workers.insert(reference_worker);
+  progress.restored_export_ids.insert(report.dataset_result().export_ids().begin(),
+                                      report.dataset_result().export_ids().end());
+  progress.task_id.reset();
+  tasks_.release_task(report.task_id());
   // An unusable root on each reference worker must not delay the cleanup for good.
   if (!is_live || (may_retry_help(report) && progress.retry_count < kMaxReferenceWorkerCount)) {
     return schedule_retry(progress);
   }
-  pb::ExportTask task = cleanups_.at(attempt).record.task();
-  std::set<std::uint64_t> export_ids(task.inspected_export_ids().begin(), task.inspected_export_ids().end());
-  for (const std::uint64_t export_id : report.dataset_result().export_ids()) {
-    if (export_ids.erase(export_id) == 0) continue;
-    spdlog::warn("export_kept worker={} directory={} job_id={} reason={}", worker, quote_log_value(task.directory()),
-                 task.marker().job_id(), quote_log_value("it has been restored on another worker"));
-  }
-  task.mutable_inspected_export_ids()->Assign(export_ids.begin(), export_ids.end());
-  start_cleanup(attempt, worker, std::move(task));
+  start_task(attempt, worker);
 }
 
 void ExportLedger::schedule_retry(Progress& progress) const {
@@ -284,10 +313,21 @@ void ExportLedger::schedule_retry(Progress& progress) const {
               .retry_count = progress.retry_count + 1};
 }
 
-void ExportLedger::start_cleanup(std::uint64_t attempt, const std::string& worker, pb::ExportTask task) {
-  cleanups_.at(attempt).workers.at(worker).task_id =
-      tasks_.start_task(term_.environment.generate_id(), worker, make_task_spec(std::move(task)),
-                        std::bind_front(&ExportLedger::handle_report, this, attempt, worker));
+void ExportLedger::start_cleanup(std::uint64_t attempt, const std::string& worker) {
+  const pb::ExportTask& stored_task = cleanups_.at(attempt).record.task();
+  Progress& progress = cleanups_.at(attempt).workers.at(worker);
+  pb::ExportTask task = stored_task;
+  task.clear_inspected_export_ids();
+  for (const std::uint64_t export_id : stored_task.inspected_export_ids()) {
+    if (progress.restored_export_ids.contains(export_id)) {
+      spdlog::warn("export_kept worker={} directory={} job_id={} reason={}", worker, quote_log_value(task.directory()),
+                   task.marker().job_id(), quote_log_value("it has been restored on another worker"));
+    } else {
+      task.add_inspected_export_ids(export_id);
+    }
+  }
+  progress.task_id = tasks_.start_task(term_.environment.generate_id(), worker, make_task_spec(std::move(task)),
+                                       std::bind_front(&ExportLedger::handle_report, this, attempt, worker));
 }
 
 void ExportLedger::handle_report(std::uint64_t attempt, const std::string& worker, const pb::TaskReport& report) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "coordinator/core/export_holders.h"
 #include "coordinator/core/task_dispatcher.h"
@@ -12,6 +13,8 @@ namespace pipesort::coordinator {
 
 // Returns the ID that stands for the copies of an export in ExportLedger::list_changing_export_ids().
 inline std::uint64_t get_id_of_copies(std::uint64_t export_id) { return ~export_id; }
+
+using WorkersByExportId = std::map<std::uint64_t, std::set<std::string>>;
 
 // Returns a task that runs `step` on every export below the roots of a worker.
 pb::ExportTask make_export_search(pb::ExportTask::Step step);
@@ -32,6 +35,9 @@ class ExportLedger {
   // Returns the parts of those exports that are gone, so that only copies of them can exist.
   std::set<std::uint64_t> list_removed_part_ids() const;
 
+  // Sets `task.removed_exports`, so that an export need not wait for the deferred removal of its directory.
+  void set_removed_exports(pb::ExportTask& task) const;
+
   bool has_begun(const std::string& job_id) { return find_running_job(job_id) != cleanups_.end(); }
   // Returns the number that an attempt would get now. It is about the Unix time in milliseconds.
   std::uint64_t get_next_attempt() const;
@@ -41,7 +47,8 @@ class ExportLedger {
   std::optional<std::uint64_t> find_settled_attempt() const;
 
   // Commits an attempt of the job in `task.marker`, and returns a number above those of all earlier attempts.
-  std::uint64_t begin_attempt(pb::ExportTask task);
+  // `holders` are the workers on which it has found each export.
+  std::uint64_t begin_attempt(pb::ExportTask task, const WorkersByExportId& holders = {});
   // Commits that the job's attempt may move the old export and write _SUCCESS from now on. A catalog that lacks this
   // commit takes that _SUCCESS for confirmed.
   void begin_publication(const std::string& job_id);
@@ -68,6 +75,9 @@ class ExportLedger {
     double start_seconds = 0;
     double delay_seconds = 0;
     std::size_t retry_count = 0;
+    // The reference workers that have answered in this try, and the exports that they have.
+    std::set<std::string> inspected_workers;
+    std::set<std::uint64_t> restored_export_ids;
   };
 
   struct Cleanup {
@@ -78,9 +88,13 @@ class ExportLedger {
 
   std::map<std::uint64_t, Cleanup>::iterator find_running_job(const std::string& job_id);
   void start_task(std::uint64_t attempt, const std::string& worker);
-  void handle_reference_report(std::uint64_t attempt, const std::string& worker, const pb::TaskReport& report);
+  // Returns the reference workers of `workers` that are still members, and have run their own cleanup.
+  std::vector<std::string> list_reference_workers(const Cleanup& cleanup,
+                                                  const pb::ExportCleanup::Workers& workers) const;
+  void handle_reference_report(std::uint64_t attempt, const std::string& worker, const std::string& reference_worker,
+                               const pb::TaskReport& report);
   void schedule_retry(Progress& progress) const;
-  void start_cleanup(std::uint64_t attempt, const std::string& worker, pb::ExportTask task);
+  void start_cleanup(std::uint64_t attempt, const std::string& worker);
   void handle_report(std::uint64_t attempt, const std::string& worker, const pb::TaskReport& report);
   void stage_record();
 

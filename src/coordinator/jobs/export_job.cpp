@@ -37,6 +37,7 @@ class ExportJob final : public Job {
     assign_writers(list_writers());
     written_paths_.clear();
     reset_export_task(context_, ledger_, task_);
+    ledger_.set_removed_exports(task_);
     run_step(pb::ExportTask::inspect, &ExportJob::prepare_directories);
   }
 

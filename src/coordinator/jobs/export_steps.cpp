@@ -54,15 +54,26 @@ void reset_export_task(const JobContext& context, const ExportLedger& ledger, pb
 void begin_export_attempt(ExportLedger& ledger, const TaskOutcomes& outcomes, pb::ExportTask& task) {
   std::set<std::uint64_t> export_ids;
   std::set<std::uint64_t> copy_ids;
+  std::set<std::uint64_t> original_ids;
+  WorkersByExportId holders;
+  WorkersByExportId marker_holders;
   for (const auto& [worker, outcome] : outcomes) {
     const auto& worker_export_ids = outcome.report.dataset_result().export_ids();
     export_ids.insert(worker_export_ids.begin(), worker_export_ids.end());
     const auto& worker_copy_ids = outcome.report.dataset_result().export_copy_ids();
     copy_ids.insert(worker_copy_ids.begin(), worker_copy_ids.end());
+    const pb::DatasetTaskResult& result = outcome.report.dataset_result();
+    original_ids.insert(result.export_original_ids().begin(), result.export_original_ids().end());
+    for (int index = 0; index < std::min(result.export_ids_size(), result.export_part_ids_size()); ++index) {
+      (result.export_part_ids(index) != 0 ? holders : marker_holders)[result.export_ids(index)].insert(worker);
+    }
   }
   task.mutable_inspected_export_ids()->Assign(export_ids.begin(), export_ids.end());
   task.mutable_inspected_copy_ids()->Assign(copy_ids.begin(), copy_ids.end());
-  task.mutable_marker()->set_attempt(ledger.begin_attempt(task));
+  // A directory without files is less likely to be restored, so it counts only for an export that has no other.
+  holders.merge(marker_holders);
+  task.mutable_inspected_original_ids()->Assign(original_ids.begin(), original_ids.end());
+  task.mutable_marker()->set_attempt(ledger.begin_attempt(task, holders));
 }
 
 void refuse_imported_export_files(JobContext& context, const pb::ExportTask& task, const TaskOutcomes& outcomes) {

@@ -142,6 +142,11 @@ std::optional<pb::ExportMarker> ExportDirectory::find_confirmed_marker() const {
 
 bool ExportDirectory::may_replace(const pb::ExportMarker& marker) const {
   if (task_->mode() != pb::ExportTask::create) return true;
+  const auto removal = task_->removed_exports().find(get_export_id(marker));
+  if (removal != task_->removed_exports().end() && !find_current_copy_id(path_, marker) &&
+      !may_be_restored_since(path_, removal->second)) {
+    return true;
+  }
   if (task_->base_job_id().empty()) return false;
   if (!marker.job_id().empty() && marker.job_id() == task_->succeeded_attempt_id()) return true;
   // Another client may have used the same ID, so a job that the coordinator has not recognized needs the same dataset.
@@ -201,7 +206,11 @@ pb::DatasetTaskResult ExportDirectory::inspect() const {
     }
     result.add_export_ids(get_export_id(*marker));
     result.add_export_part_ids(get_export_part_id(*marker));
-    if (const auto copy_id = find_current_copy_id(path_, *marker)) result.add_export_copy_ids(*copy_id);
+    if (const auto copy_id = find_current_copy_id(path_, *marker)) {
+      result.add_export_copy_ids(*copy_id);
+    } else {
+      result.add_export_original_ids(get_export_id(*marker));
+    }
   }
   if (task_->mode() != pb::ExportTask::unexport && !entries.foreign_names.empty()) {
     refuse_foreign_name(entries.foreign_names.front());
