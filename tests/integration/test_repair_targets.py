@@ -52,6 +52,12 @@ def test_repair_keeps_the_replicas_that_are_found_during_its_copies(start_cluste
     run_catalog_command(cluster, "restore", tmp_path / "backup")
     cluster.start_process("coordinator", 0)
     wait_for_leader(cluster)
+    # The leader awaits only the workers of the backup, so a repair could start before it knows any replica.
+    found_workers = {f"worker-{index}" for index in set().union(*holders) - late_indexes}
+    wait_until(
+        lambda: found_workers <= {entry["worker"] for locations in list_locations(cluster) for entry in locations},
+        "the replicas of the running workers are found",
+    )
     cluster.run("repair", "--job-id", "first", "--detach")
     wait_for_phase(cluster, "first", "replicate")
     assert get_condition(cluster)[0] == "unavailable"
