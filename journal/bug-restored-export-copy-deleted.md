@@ -34,14 +34,15 @@ independent tester of the connectors, which is a model, showed what that missed:
 A restore that skips equal files, as rsync does, changes nothing on the down worker. So before a deferred removal, the
 ledger inspects one worker that has removed its part, and leaves out each export that is back there.
 
-An independent tester of these fixes, which is a model, found four more faults:
+An independent tester of these fixes, which is a model, found more faults:
 
 | Symptom | Fix |
 | --- | --- |
 | The inspected worker had never had one of the job's exports, or a failover left none to inspect, so a restored part was deleted | The ledger stores such workers for each export, before the removal begins |
 | A new `export` overtook the delayed removal, and was refused | It replaces an unchanged original whose `unexport DIRECTORY` is pending |
 | One copied directory kept the record of a replaced export's holders | Any inspected original drops the record |
-| `chown -R` after the job keeps an original | Open, with an expected failure. It changes only the ctime, exactly as `cp -a` does |
+| Any export's pending cleanup turned the comparison of the ctime off | Only that of a replacement of the same export does |
+| `chown -R`, or the rollback of a later replacement, keeps an original | Open, with expected failures. They change only the ctime, exactly as `cp -a` does |
 
 A stored ctime was rejected, because any earlier `chown` or backup of hard links would keep the export. For an export of
 0.4.1, the ctime alone was rejected, because the rename of a parent directory changes none.
@@ -50,7 +51,7 @@ A stored ctime was rejected, because any earlier `chown` or backup of hard links
 
 One `statx` and about 22 bytes of the marker for each file. `unexport` of a copy, or of an export of 0.4.1, needs all
 workers. An original whose `_SUCCESS` had a `chmod` after the job stays until the next `unexport`. The ctime is compared
-with the leader's clock. It is not used while a revocation is pending or `_SUCCESS` has a second link, because a
+with the leader's clock. It is not used while the cleanup of a replacement of that export is pending, or `_SUCCESS` has a second link, because a
 replacement's backup changes it too. A deferred removal takes one more task, and waits while the three workers that it
 may inspect are down.
 

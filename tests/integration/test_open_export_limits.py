@@ -98,3 +98,29 @@ def test_distinct_files_on_two_new_fuse_volumes_are_imported(start_cluster, tmp_
                 cluster.run("import", "raw", "--glob", "part-*")
             finally:
                 cluster.stop()
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a rollback changes the ctime, as a restore does")
+def test_deferred_removal_takes_an_export_that_a_rollback_has_restored(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1, threads=1, failure_timeout="3s")
+    page_size = os.sysconf("SC_PAGESIZE")
+    cluster.put_bytes("data", RECORDS)
+    cluster.put_bytes("new", make_records(page_size), "--replicas", 2)
+    root = tmp_path / "root-1"
+    with mount_tmpfs(root, 16 << 20):
+        try:
+            restart_with_roots(cluster, lambda index: [tmp_path / f"root-{index}"])
+            cluster.run("export", "data", "night")
+            cluster.kill_workers_and_wait(1)
+            cluster.run("unexport", "night", "--job-id", "removal")
+            cluster.kill_workers_and_wait(0)
+            # The replacement has room for its records and _INCOMPLETE, but not for _SUCCESS.
+            (root / "filler").write_bytes(bytes((os.statvfs(root).f_bavail - 101) * page_size))
+            cluster.start_process("worker", 1)
+            wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker 1 is up")
+            cluster.run("export", "new", "night", "--replace", expected_exit_code=None)
+            wait_until(lambda: (root / "night/_SUCCESS").exists(), "the rollback has ended")
+            cluster.start()
+            wait_until(lambda: not (root / "night").exists(), "the export is gone", 10)
+        finally:
+            cluster.stop()

@@ -38,6 +38,13 @@ pb::TaskSpec make_task_spec(pb::ExportTask task) {
   return spec;
 }
 
+// Returns whether the job of `replacement` may have turned an export that `task` has inspected into a backup.
+bool may_have_retired_any(const pb::ExportTask& replacement, const pb::ExportTask& task) {
+  const auto& export_ids = replacement.inspected_export_ids();
+  return replacement.has_begun_publication() &&
+         std::ranges::find_first_of(export_ids, task.inspected_export_ids()) != export_ids.end();
+}
+
 bool may_retry_help(const pb::TaskReport& report) {
   return report.state() == pb::TaskReport::succeeded ? !report.dataset_result().export_skip_reasons().empty()
                                                      : report.failure().cause() != pb::TaskFailure::permanent;
@@ -170,12 +177,16 @@ std::uint64_t ExportLedger::begin_attempt(pb::ExportTask task, const WorkersByEx
         *names.Add() = worker;
     }
   }
+  // The backup of a replacement changes the ctime of its export, and so does the revocation that restores it.
+  const bool may_have_backup =
+      may_have_retired_any(task, task) || std::ranges::any_of(cleanups_, [&](const auto& entry) {
+        return may_have_retired_any(entry.second.record.task(), task);
+      });
   Cleanup& cleanup = cleanups_[attempt] = {std::move(record), {}};
   pb::ExportTask& revocation = *cleanup.record.mutable_task() = task;
   revocation.set_step(task.mode() == pb::ExportTask::unexport ? pb::ExportTask::remove : pb::ExportTask::revoke);
   revocation.mutable_marker()->set_attempt(attempt + 1);
-  // A pending revocation changes the ctime of the export that it restores.
-  if (task.unsuccessful_attempts().empty()) revocation.set_max_marker_ctime_ms(term_.environment.get_unix_ms());
+  if (!may_have_backup) revocation.set_max_marker_ctime_ms(term_.environment.get_unix_ms());
   for (const auto& entry : membership_.get_workers()) cleanup.workers[entry.first];
   stage_record();
   term_.catalog.commit();

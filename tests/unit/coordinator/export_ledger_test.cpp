@@ -61,6 +61,28 @@ TEST_F(ExportLedgerTest, StoredRevocationThatNamesItsJobRevokesItsAttempt) {
   EXPECT_THAT(load_ledger().list_unsuccessful_attempts(), testing::ElementsAre(7));
 }
 
+TEST_F(ExportLedgerTest, OnlyAPendingBackupOfTheSameExportDisablesTheComparisonOfItsCtime) {
+  for (const std::uint64_t export_id : {5, 6}) {
+    pb::ExportLedgerRecord record;
+    pb::ExportCleanup& cleanup = *record.add_cleanups();
+    cleanup.add_workers("down");
+    cleanup.mutable_task()->set_step(pb::ExportTask::revoke);
+    cleanup.mutable_task()->set_has_begun_publication(true);
+    cleanup.mutable_task()->add_inspected_export_ids(5);
+    cleanup.mutable_task()->add_unsuccessful_attempts(7);
+    cleanup.mutable_task()->mutable_marker()->set_attempt(8);
+    cluster_.store.entries[kExportLedgerKey] = record.SerializeAsString();
+    pb::ExportTask task = task_;
+    task.add_unsuccessful_attempts(7);
+    task.add_inspected_export_ids(export_id);
+
+    load_ledger().begin_attempt(task);
+    ASSERT_TRUE(record.ParseFromString(cluster_.store.entries[kExportLedgerKey]));
+    ASSERT_EQ(record.cleanups_size(), 2);
+    EXPECT_EQ(record.cleanups(1).task().has_max_marker_ctime_ms(), export_id != 5);
+  }
+}
+
 TEST_F(ExportLedgerTest, MigrationAuthorizesNoDeletionForAStoredRemovalThatNamesItsJob) {
   pb::ExportTask expected_task;
   expected_task.set_step(pb::ExportTask::remove);
