@@ -500,6 +500,10 @@ components:
         parity_groups: {type: array, items: {$ref: "#/components/schemas/ParityGroup"}}
         contained_job_ids: {type: array, items: {type: string}, description: "The requested IDs of the sorts whose records the dataset has."}
         input_ordinal_hash: {$ref: "#/components/schemas/Id", description: "Of the order of the input, if unique has dropped records."}
+        equivalent_ordinal_hashes:
+          type: array
+          items: {$ref: "#/components/schemas/Id"}
+          description: Of the sort's input, and of the inputs from which sorts by the same key have produced it.
         source_files: {type: array, items: {$ref: "#/components/schemas/SourceFiles"}}
         copied_files: {type: array, items: {$ref: "#/components/schemas/CopiedFile"}}
     CopiedFile:
@@ -519,6 +523,8 @@ components:
         disk_id: {$ref: "#/components/schemas/Id"}
         fingerprints: {$ref: "#/components/schemas/HexBytes"}
         path_fingerprints: {$ref: "#/components/schemas/HexBytes"}
+        content_fingerprints: {$ref: "#/components/schemas/HexBytes"}
+        import_root: {$ref: "#/components/schemas/HexBytes"}
     ParityGroup:
       description: "Rows of a Reed-Solomon code that share their parity files; see storage-format.md."
       type: object
