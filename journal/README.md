@@ -187,7 +187,8 @@ called the accumulator.
 
 ## Bugs of release 0.4.1
 
-Each entry has one bug. [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md) has what the fixes cost a sort.
+Each entry has one bug, of that release or of a fix after it. [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md) has what the
+fixes cost a sort, and [contradictions-and-exceptions](contradictions-and-exceptions.md) how conflicting promises were settled.
 
 - [A-1: A recovery round published wrong parity and corrupt records](bug-a-1-stripe-overflow.md)
 - [A-2: A merge committed a history without rack protection after a rack had rebooted](bug-a-2-rack-reboot.md)
@@ -265,6 +266,7 @@ Each entry has one bug. [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md) has 
 - [K4: Output was confirmed with less protection than requested](bug-k4-reduced-protection.md)
 - [K5: A restored backup knows neither later parity nor later datasets](bug-k5-restore-and-later-changes.md)
 - [K6: Export cleanups are dropped](bug-k6-dropped-export-cleanups.md)
+- [K6: A returning disk kept the files of old deleted datasets](bug-k6-dropped-tombstones.md)
 - [K7: A new leader lets a worker with an export be removed](bug-k7-forgotten-export-listing.md)
 - [K8: EBCDIC lines and very long lines counted as binary records](bug-k8-unrecognized-text.md)
 - [K9: A late loss spread a grouped partition over several workers](bug-k9-scattered-partition.md)
@@ -298,17 +300,37 @@ Each entry has one bug. [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md) has 
 - [K38: Peers without credentials occupy connections](bug-k38-anonymous-connections.md)
 - [K39: `test_merged_output_is_kept[first]` failed if its fault came late](bug-k39-late-fault-in-a-merge-test.md)
 - [K40: Four tests that failed once](bug-k40-tests-that-failed-once.md)
+- [A job is admitted on the free space from before a put](bug-admission-on-stale-free-space.md)
+- [One bad sector marked up to 4 MiB as damaged](bug-bad-sector-marks-request.md)
+- [A cancelled repair leaves an intact partition marked as corrupt](bug-cancelled-rebuild-unavailable.md)
+- [A changed imported file on a tmpfs stayed healthy](bug-changed-tmpfs-file-healthy.md)
+- [`put NAME -` hung if its stdin was closed](bug-closed-stdin.md)
+- [Open: a consumer that compares only `attempt` misses a rollback](bug-consumer-misses-rollback.md)
 - [A deadline did not preempt while its job waited for a name](bug-deadline-behind-writer.md)
 - [A default `put` kept one copy for good](bug-default-replicas-during-outage.md)
+- [A denial after a refused connection exits with 5](bug-denial-after-refused-connection.md)
+- [A command exited with 3 although it had taken effect](bug-denied-retry.md)
 - [A deeply dotted TOML key crashes a process](bug-dotted-toml-key.md)
 - [With a worker down, a replacement drops rack protection](bug-down-worker-drops-rack-protection.md)
+- [A drain during a merge failed it](bug-drain-fails-merge.md)
+- [A drain lowered the protection of new datasets](bug-drain-lowers-protection.md)
 - [A dry run ignores a token's write prefix and priority](bug-dry-run-ignores-limits.md)
+- [An empty export succeeded without a marker](bug-empty-export-without-marker.md)
+- [`unexport --older-than` deleted a new export](bug-export-age-after-clock-correction.md)
+- [An export completed a directory in which Spark was writing](bug-export-into-spark-directory.md)
+- [A replaced export on down workers, and the modes of an export](bug-export-leftovers-and-modes.md)
 - [A queued export undid a later export or unexport](bug-export-order.md)
+- [An export that could not fit failed midway](bug-export-without-space.md)
+- [A lost worker and a failover during sampling fail an admitted sort](bug-failover-repeats-admission.md)
+- [`put NAME /dev/stdin` hung on a FIFO whose writer had finished](bug-fifo-on-stdin.md)
 - [A file that was finished during a registration stayed](bug-file-after-registration.md)
+- [A generation that a reader still held was never repaired](bug-held-generation-not-repaired.md)
 - [An import duplicates or omits files](bug-import-selects-wrong-files.md)
 - [Imported files did not follow their disks](bug-imports-on-reordered-disks.md)
+- [One bad block beside wrong parity cost a partition](bug-intact-blocks-rebuilt.md)
 - [An interrupted unexport leaves its staging directory](bug-interrupted-removal.md)
 - [An isolated worker fails a shared import with parity](bug-isolated-worker-fails-import.md)
+- [A job that lacked space waited for a put that was queued behind it](bug-job-waits-for-a-put-behind-it.md)
 - [A repair wrote key indexes to full disks](bug-key-index-on-full-disk.md)
 - [The rerun of a killed `catalog restore` was refused](bug-killed-restore-refused.md)
 - [A missed deadline fires no alert](bug-late-job-alert.md)
@@ -318,23 +340,44 @@ Each entry has one bug. [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md) has 
 - [The lookup of an imported file shows unreadable datasets](bug-lookup-shows-unreadable-datasets.md)
 - [A dataset stayed unavailable after its file had returned](bug-mark-outlasts-open-failure.md)
 - [A removal that 0.4.1 has deferred deletes another export or imported files](bug-migrated-removal-deletes-export.md)
+- [A misdirected write passed all checksums](bug-misdirected-sector.md)
 - [The unit `pipesort-mount` did not restart after a kill](bug-mount-unit-restart.md)
 - [No repair started while the queue was full](bug-no-repair-with-full-queue.md)
+- [The API took a null for an omitted value](bug-null-in-request.md)
+- [An etcd member that was down during a restore brought back the old catalog](bug-old-etcd-member-after-restore.md)
+- [An import took one file twice through two mounts of one host](bug-one-file-through-two-mounts.md)
+- [A repair without room for parity deleted the original files](bug-originals-deleted-without-parity.md)
+- [Two runs of one rollback destroyed the export that they restored](bug-overlapping-rollbacks.md)
+- [The parity of a load on unequal racks exceeds its reservation](bug-parity-of-unequal-racks-exceeds-reservation.md)
+- [A sort behind a queued writer of its input is validated with the default key](bug-pending-input-default-key.md)
+- [One root without search permission failed every export](bug-private-export-root.md)
 - [A put never used a worker again after one failed call](bug-put-ignores-returned-worker.md)
 - [A failover refused a running put while a worker was down](bug-put-refused-after-failover.md)
+- [Open: a rebuild beside two hung disks](bug-rack-and-admission-residues.md)
+- [Two stalled disks beside a lost worker failed a sort](bug-rebuild-from-stalled-disks.md)
 - [Rebuilds always chose the disk that refused them](bug-rebuild-on-unwritable-disk.md)
+- [A rebuild waits for one hung disk although another has recovered](bug-rebuild-waits-for-hung-disk.md)
+- [A repeated put kept old records that end with their own CRC-32](bug-records-with-own-crc.md)
+- [A sort did not notice the return of its removed imported input](bug-removed-import-not-checked.md)
+- [A repair forgot the mirrors below a missing root](bug-repair-forgets-mirrors.md)
 - [A repair failed for space although workers had room](bug-repair-ignores-distant-free-worker.md)
+- [A repair chose disks that another job had reserved](bug-repair-ignores-reservations.md)
+- [Repeated jobs reported a success that no longer held](bug-repeated-job-reports-stale-success.md)
 - [A replaced machine displaces its live replacement](bug-replaced-machine-displaces-replacement.md)
 - [A rerun during the cleanup replaced an import by the remaining files](bug-rerun-during-input-removal.md)
 - [A repeated import of many files exits with 5 while a sort runs](bug-rerun-waits-for-memory.md)
 - [A reservation does not cover a lost failure domain](bug-reservation-ignores-domains.md)
+- [A restore deleted a replaced dataset that a mount had open](bug-restore-drops-leases.md)
 - [After a restore, import omits a newer worker that is down](bug-restore-forgets-newer-worker.md)
-- [A returning worker deletes a restored copy of an export (open)](bug-restored-export-copy-deleted.md)
+- [After a restore, running workers refused to repair a dataset that they had deleted](bug-restored-dataset-stays-deleted.md)
+- [A returning worker deletes a restored copy of an export](bug-restored-export-copy-deleted.md)
 - [`nodes retire` lowers the protection of a mirrored import](bug-retire-drops-mirror.md)
 - [`nodes retire` fails for a loss on another worker](bug-retire-fails-for-loss-elsewhere.md)
 - [A data file without checksums was never deleted](bug-retire-leaves-file-without-checksums.md)
 - [The old files of a returned worker replaced an import](bug-returned-worker-outdates-import.md)
+- [A rollback needed a free block](bug-rollback-on-full-root.md)
 - [A rotation as root stops the services](bug-rotation-as-root.md)
+- [A sort deadlocked in its sample](bug-sample-waits-for-missing-buffers.md)
 - [Each bad block that a scrub found restarted it](bug-scrub-restarted-by-own-findings.md)
 - [The second replicas of `put --parity` took the space of the parity](bug-second-replicas-take-parity-space.md)
 - [A host with several workers turned off rack protection](bug-shared-host-disables-rack-protection.md)
@@ -342,13 +385,16 @@ Each entry has one bug. [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md) has 
 - [A shared import got no new reader after `nodes remove`](bug-shared-import-loses-removed-reader.md)
 - [A small merge committed a history without rack protection](bug-small-merge-without-rack-protection.md)
 - [A small sort put both replicas into one rack](bug-small-sort-replicas-in-one-rack.md)
-- [An import omits a worker that is newer than a restored etcd snapshot (open)](bug-snapshot-omits-new-worker.md)
+- [An import omits a worker that is newer than a restored etcd snapshot](bug-snapshot-omits-new-worker.md)
 - [A job that waits for space loses its precedence](bug-space-wait-loses-precedence.md)
 - [A replica that a scrub had rewritten failed its next read](bug-stale-checksums-after-repair.md)
 - [A standby exited if it won an election while its credential files were being replaced](bug-standby-exits-during-credential-replacement.md)
 - [A worker with an import root on a dead disk could not start](bug-start-with-dead-root.md)
 - [Commands print another client's terminal escape codes](bug-terminal-escape-codes.md)
 - [A sort ran out of space on failure domains of unequal size](bug-unequal-domains-exceed-reservation.md)
+- [An import checked the mounts of the wrong roots](bug-unmounted-root-behind-link.md)
 - [A command that had taken effect exited with 1 if stdout was full](bug-unprintable-result.md)
 - [A rebuild from wrong parity deleted the intact originals](bug-unverified-rebuild-deletes-original.md)
+- [Three checks refused valid input that 0.4.1 accepts](bug-valid-input-is-refused.md)
+- [An export that waited for its input delayed all others](bug-waiting-export-blocks-others.md)
 - [One worker that could not create threads failed every sort](bug-worker-without-threads.md)
