@@ -2,7 +2,7 @@
 
 import shutil
 import threading
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import pytest
 from harness.api import Api
@@ -123,14 +123,15 @@ def test_preempted_sort_keeps_its_space(start_small_cluster):
     assert "not enough disk space" in cluster.run("wait", "urgent", expected_exit_code=EXIT_REFUSED).stderr
 
 
-def test_sort_waits_for_the_reservation_of_an_upload(start_small_cluster, tmp_path):
-    cluster = start_small_cluster(3)
-    cluster.run("generate", "input", "--records", 300_000)
-    set_free_space(cluster, 1.1 * get_reserved_bytes(cluster, "input", "output"))
+@contextmanager
+def hold_upload_reservation(cluster, tmp_path):
+    """Runs a put that reserves space but writes nothing, and cancels it on exit.
+
+    A sort is rightly refused once the files of the upload have taken the space, which they do when they are created.
+    """
     (tmp_path / "feed").write_bytes(make_records(450_000))
     allocation, cancellation = threading.Event(), threading.Event()
 
-    # The client writes nothing, because a sort is rightly refused once the files of the upload have taken the space.
     def handle_request(method, path, forward_request):
         if path.endswith("/allocations"):
             allocation.set()
@@ -143,13 +144,21 @@ def test_sort_waits_for_the_reservation_of_an_upload(start_small_cluster, tmp_pa
         teardown.callback(upload.process.kill)
         wait_until(allocation.is_set, "the upload is submitted")
         cluster.wait_for_status("upload", lambda status: status["state"] == "running", "the upload runs")
+        yield
+        cluster.run("cancel", "upload")
+        cancellation.set()
+        upload.wait(EXIT_CANCELLED)
+
+
+def test_sort_waits_for_the_reservation_of_an_upload(start_small_cluster, tmp_path):
+    cluster = start_small_cluster(3)
+    cluster.run("generate", "input", "--records", 300_000)
+    set_free_space(cluster, 1.1 * get_reserved_bytes(cluster, "input", "output"))
+    with hold_upload_reservation(cluster, tmp_path):
         cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--detach")
         # A later job does not wait behind the sort.
         cluster.run("generate", "empty", "--records", 0)
         assert cluster.run_json("status", JOB_ID)["state"] == "queued"
-        cluster.run("cancel", "upload")
-        cancellation.set()
-        upload.wait(EXIT_CANCELLED)
     finish_sort(cluster, "output")
 
 
@@ -201,7 +210,6 @@ def test_urgent_sort_keeps_its_precedence_while_it_waits_for_space(start_small_c
     cluster = start_small_cluster(3)
     cluster.run("generate", "input", "--records", 300_000)
     set_free_space(cluster, 1.3 * get_reserved_bytes(cluster, "input", "output"))
-    (tmp_path / "feed").write_bytes(make_records(450_000))
     cluster.stop()
     cluster.throttle_workers("100kB/s")
     cluster.start()
@@ -209,10 +217,8 @@ def test_urgent_sort_keeps_its_precedence_while_it_waits_for_space(start_small_c
     def is_running(job_id):
         return any(job["job_id"] == job_id and job["state"] == "running" for job in cluster.run_json("jobs")["jobs"])
 
-    upload = cluster.spawn("put", "feed", tmp_path / "feed", "--job-id", "upload")
-    wait_until(lambda: is_running("upload"), "the upload runs")
-    cluster.run("sort", "input", "output", "--job-id", "urgent", "--priority", 5, "--deadline", "5s", "--detach")
-    cluster.run("verify", "input", "--detach")
-    cluster.run("cancel", "upload")
-    upload.wait(expected_exit_code=None)
+    with hold_upload_reservation(cluster, tmp_path):
+        cluster.run("sort", "input", "output", "--job-id", "urgent", "--priority", 5, "--deadline", "5s", "--detach")
+        cluster.run("verify", "input", "--detach")
+        assert "space_wait" in cluster.run_json("status", "urgent")["counters"]
     wait_until(lambda: is_running("urgent"), "the urgent sort runs", timeout_seconds=15)
