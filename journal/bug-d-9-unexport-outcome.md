@@ -20,6 +20,13 @@ renames `_SUCCESS` to `_INCOMPLETE`, and deletes one file at a time until its cl
 first deletes the staging directories of earlier attempts, which lets a rollback run on a full root. If they free too
 little, the old export stays in its backup until there is space.
 
+An independent tester of the clients, which is a model, then saw `cancel` make an `unexport --older-than` succeed whose
+inspections had all failed, so that it removed nothing. Such a job now fails before it begins a removal.
+
+**Open.** If only some inspections fail, `cancel` still turns the exit code 1 into 0. An export that lies only in the
+unusable roots stays until the next run. A fix must store the inspection's failure in the ledger, so that it survives a
+failover. That was not tried.
+
 ## Rejected and failed attempts
 
 Truncating an open file would be fenced by its inode, but would destroy a user's hard link to it, and cut off its
@@ -34,3 +41,5 @@ export only if the worker is paused between the check and the call, on a full sh
 
 `test_export_roots.py`: `test_unexport_that_has_begun_to_remove_is_not_cancelled`, `test_unexport_frees_a_full_root`.
 The power loss scenario `ExportRemovalWithoutSpace`.
+`test_unexport_begins_no_removal_if_every_inspection_fails`, and the expected failure
+`test_cancellation_does_not_hide_an_unusable_root_from_an_unexport`.

@@ -25,6 +25,11 @@ A number that a spreadsheet had respelled still counted as an absent text key. S
 is a number that has records with leading zeros up to the field's length, or without its commas and `.0`. Digits that were
 rounded away, and leading zeros of a key that does not fill its field, look like any absent key.
 
+**Open.** Those two still match nothing, with exit code 0. `4111111111111110` is both a rounded key and a valid absent one,
+so no rule is right for both. Refusing it if a record shares its first 15 digits was rejected without a trial: among
+sequential IDs of 16 digits, that refuses correct files which 0.4.1 accepts. The expected failure is
+`test_key_that_has_lost_digits_is_refused`.
+
 **Cost.** An absent key that really has such characters, or a blank key, can need `--hex`. An absent number in a text field
 takes up to two more lookups.
 

@@ -47,6 +47,16 @@ An independent tester of these fixes, which is a model, found more faults:
 A stored ctime was rejected, because any earlier `chown` or backup of hard links would keep the export. For an export of
 0.4.1, the ctime alone was rejected, because the rename of a parent directory changes none.
 
+## Open: two restores in place that the ctime does not reveal
+
+Both were found by reading the code. They need a restore that keeps the inodes and mtimes, and that is not also made on
+the inspected worker. The returning worker then deletes the restored part. Neither remedy below was tried.
+
+| Case | Remedy, and its obstacle | Expected failure |
+| --- | --- | --- |
+| The restore follows the job by less than the leader's clock is ahead | Use the worker's clock. It is down at the job's time, so its offset would have to be stored, and may change at its boot | `test_restore_in_place_survives_a_removal_by_a_leader_with_a_clock_offset` |
+| The cleanup of a `--replace` of that export is pending | Always compare the ctime. The replacement's backup and rollback change it too, so a confirmed `unexport` would leave originals | `test_restore_in_place_survives_a_removal_after_a_failed_replacement` |
+
 ## Cost
 
 One `statx` and about 22 bytes of the marker for each file. `unexport` of a copy, or of an export of 0.4.1, needs all

@@ -12,7 +12,7 @@ import pytest
 
 from harness.disk_images import use_disk_images
 from harness.exports import list_export_directories, list_exported_files, read_export, restart_with_roots
-from harness.exports import read_markers, wait_for_tasks
+from harness.exports import count_started_tasks, read_markers, restart_with_permission_checks, wait_for_tasks
 from harness.program import EXIT_FAILED, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
 from harness.waiting import wait_until
@@ -55,6 +55,22 @@ def test_new_export_is_not_old_after_a_clock_correction(cluster, monkeypatch):
     cluster.restart("coordinator", 0)
     assert cluster.run_json("unexport", ".", "--older-than", "7d")["export_directories"] == []
     assert cluster.run_json("unexport", ".", "--older-than", "0s")["export_directories"] == ["night", "other"]
+
+
+def test_unexport_begins_no_removal_if_every_inspection_fails(start_cluster):
+    """A cancellation during that removal would make the job succeed."""
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.put_bytes("data", RECORDS)
+    cluster.run("export", "data", "night")
+    restart_with_permission_checks(cluster)
+    root = cluster.list_disks(0)[0] / "export"
+    root.chmod(0)
+    try:
+        cluster.run("unexport", ".", "--older-than", "0s", "--job-id", "removal", expected_exit_code=EXIT_FAILED)
+    finally:
+        root.chmod(0o755)
+    assert count_started_tasks(cluster, 0, "removal") == 1
+    assert cluster.run_json("unexport", ".", "--older-than", "0s")["export_directories"] == ["night"]
 
 
 def test_repeated_export_notices_a_file_of_an_older_export(cluster):

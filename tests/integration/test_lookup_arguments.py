@@ -153,3 +153,11 @@ def test_quoted_or_misplaced_key_that_has_records_is_refused(cluster):
     for line in lines:
         options = {"stdin_bytes": f"ANN\n{line}\n".encode(), "expected_exit_code": EXIT_INVALID_INPUT}
         assert "line 2" in cluster.run("get", "sorted", "-", "--keys-from", "-", **options).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the line may be a correctly spelled, absent key")
+@pytest.mark.parametrize("key, line", [("4111111111111111", b"4111111111111110"), ("001234", b"1234")],
+                         ids=["rounded", "leading-zeros"])
+def test_key_that_has_lost_digits_is_refused(cluster, key, line):
+    create_sorted_dataset(cluster, [f"{key:34}".encode()], "0:34")
+    cluster.run("get", "sorted", "-", "--keys-from", "-", stdin_bytes=line, expected_exit_code=EXIT_INVALID_INPUT)

@@ -216,6 +216,12 @@ def test_wrong_line_among_lines_with_low_values_is_refused(cluster, line, last_l
     assert_refused(cluster, "sort-file", 500 * line + last_lines, ["record_index=500,"])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are a valid record with a binary field")
+def test_two_ebcdic_lines_in_one_record_are_refused(cluster):
+    data = 500 * encode_ebcdic(LINES[0]) + 2 * encode_ebcdic(HALF_LINE)
+    cluster.run("sort-file", "-", "/dev/null", stdin_bytes=data, expected_exit_code=EXIT_INVALID_INPUT)
+
+
 @pytest.mark.parametrize("line, offset, size", [
     (ZERO_LINES[0], 10, 4),
     (LINES[0][:20] + struct.pack(">d", 2.0**30).replace(b"\xd0", b"A") + LINES[0][28:], 20, 8),

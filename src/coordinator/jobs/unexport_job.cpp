@@ -78,6 +78,10 @@ class UnexportJob final : public Job {
       require_usable_roots(outcomes);
       return context_.succeed();
     }
+    // A cancellation makes a removal that has begun succeed, so none begins if every inspection has failed.
+    if (directories_.empty() && list_completed_workers(outcomes).empty() && !ledger_.has_begun(context_.get_job_id())) {
+      require_usable_roots(outcomes);
+    }
     inspected_parts_ = list_export_parts(outcomes);
     begin_export_attempt(ledger_, outcomes, task_);
     run_step(pb::ExportTask::remove, std::bind_front(&UnexportJob::finish, this));
