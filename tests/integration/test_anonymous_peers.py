@@ -67,7 +67,7 @@ def test_idle_connections_to_a_worker_do_not_delay_a_download(start_cluster, sen
             connection = teardown.enter_context(socket.create_connection(address))
             connection.sendall(GREETING[:sent_size])
         # One wait for a slot would last until the handshake_timeout of 10 s. The baseline covers the machine's load.
-        cluster.run("get", "input", "-", timeout_seconds=5 + min(10 * baseline_seconds, 30))
+        cluster.run("get", "input", "-", timeout_seconds=min(5 + 10 * baseline_seconds, 20))
 
 
 def test_connection_with_a_wrong_token_is_audited(start_cluster):

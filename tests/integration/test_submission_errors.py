@@ -1,6 +1,7 @@
 """A submission fails only if it is invalid, and its exit code tells whether the job may be running."""
 
-import time
+import socket
+import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
@@ -8,6 +9,9 @@ from harness.api_proxy import run_api_proxy
 from harness.busy_queue import end_blocking_job, start_blocking_job, start_idle_cluster
 from harness.clients import NamedClient
 from harness.program import COMMAND_TIMEOUT_SECONDS, EXIT_REFUSED
+from harness.waiting import wait_until
+
+READY_RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 
 
 @pytest.mark.parametrize("record_size, input_options, options", [
@@ -44,6 +48,9 @@ def test_missing_permission_after_a_lost_response_exits_with_3(start_cluster):
 
 
 class RevokedTokenHandler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.wfile.write(READY_RESPONSE)
+
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
         body = b'{"code": 3, "message": "revoked"}'
@@ -53,17 +60,31 @@ class RevokedTokenHandler(BaseHTTPRequestHandler):
         self.wfile.write(body)
 
 
-def test_revoked_token_after_a_refused_connection_exits_with_3(start_cluster):
-    client = NamedClient(start_cluster(nodes=1, disks=1), "writer", "former")
-    with HTTPServer(("127.0.0.1", 0), RevokedTokenHandler, bind_and_activate=False) as server:
-        server.server_bind()
+def submit_through_refused_connection(client, leader_port):
+    """The first coordinator stops listening between the client's probe and its submission.
+
+    Returns False if the probe has timed out, so that the client has skipped that coordinator.
+    """
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(COMMAND_TIMEOUT_SECONDS)
         client.client_config.write_text(
-            f'coordinators = ["127.0.0.1:{server.server_port}"]\n'
+            f'coordinators = ["127.0.0.1:{listener.getsockname()[1]}", "127.0.0.1:{leader_port}"]\n'
             'credentials_directory = "credentials"\nconnect_timeout = "1h"\n')
         submission = client.spawn("sort", "data", "sorted")
-        # A refused connection cannot be observed. The test also passes if a slow client misses the outage.
-        time.sleep(0.5)
-        server.server_activate()
-        server.timeout = COMMAND_TIMEOUT_SECONDS
-        server.handle_request()
+        probe, _ = listener.accept()
+    with probe:
+        assert probe.recv(4096).startswith(b"GET /readyz ")
+        probe.sendall(READY_RESPONSE)
         submission.wait(EXIT_REFUSED)
+        # A client that closes its socket without reading the response resets the connection.
+        return probe.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
+
+
+def test_revoked_token_after_a_refused_connection_exits_with_3(start_cluster):
+    client = NamedClient(start_cluster(nodes=1, disks=1), "writer", "former")
+    with HTTPServer(("127.0.0.1", 0), RevokedTokenHandler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            wait_until(lambda: submit_through_refused_connection(client, server.server_port), "a submission is refused")
+        finally:
+            server.shutdown()
