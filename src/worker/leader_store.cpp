@@ -88,10 +88,7 @@ void LeaderStore::set_worker_names(pb::WorkerNames names) {
 
 void LeaderStore::record_restore(std::uint64_t catalog_id, const std::string& catalog_prefix) {
   if (leaders_.contains(catalog_id)) return;
-  for (auto& [other_id, other] : leaders_) {
-    other.set_catalog_version(other.catalog_version() + 1);
-    other.set_successor_prefix(catalog_prefix);
-  }
+  for (auto& [other_id, other] : leaders_) other.set_successor_prefix(catalog_prefix);
 }
 
 bool LeaderStore::accept_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version) {

@@ -29,8 +29,8 @@ class LeaderStore {
   // call.
   bool accept_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version = 0);
 
-  // Call it before accept_leader() for a restored catalog. The first call increments the versions of all other
-  // catalogs, so that a copy of etcd from before the restore is outdated, and sets their successor_prefix.
+  // Call it before accept_leader() for a restored catalog. The first call sets the successor_prefix of all other
+  // catalogs, which reveals a copy of etcd from before the restore.
   void record_restore(std::uint64_t catalog_id, const std::string& catalog_prefix);
 
   const pb::WorkerNames& get_worker_names() const { return worker_names_; }

@@ -1,10 +1,11 @@
 """Workers that have missed the commits after an etcd snapshot do not make its leader delete confirmed data."""
 
 import json
+import shutil
 
 import pytest
 from harness.api import Api, configure_coordinator
-from harness.backups import copy_etcd_directory
+from harness.backups import copy_etcd_directory, restart_from_etcd_copy, run_catalog_command
 from harness.busy_queue import end_blocking_job, start_blocking_job
 from harness.clients import NamedClient
 from harness.exports import list_export_directories, read_latest_export, submit_blocked_export
@@ -15,6 +16,12 @@ from harness.snapshots import restore_snapshot_without_workers, start_leader
 from harness.waiting import wait_until
 
 RECORDS = make_records(30_000)
+
+
+def parametrize_runbook(reason):
+    """The test passes with the runbook for snapshots, and is expected to fail without it."""
+    failure = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.mark.parametrize("follows_runbook", [True, pytest.param(False, marks=failure)])
 
 
 def get_stored_version(cluster, index):
@@ -160,8 +167,33 @@ def test_worker_reveals_a_snapshot_by_a_leader_that_it_lacks(start_cluster, tmp_
     assert cluster.get_bytes("data") == RECORDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a cluster that has shrunk to one worker")
-def test_only_live_worker_of_a_snapshot_does_not_confirm_it(start_cluster, tmp_path):
+def test_workers_reveal_a_snapshot_from_before_a_restore_whose_version_they_lack(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
+    cluster.put_bytes("data", RECORDS)
+    client = NamedClient(cluster, "writer", "former")
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    cluster.kill_workers_and_wait(0, 1)
+    # The end of each job increments the version.
+    for _ in range(2):
+        assert cluster.run("verify", "data", expected_exit_code=None).exit_code != 0
+    copy_etcd_directory(cluster, tmp_path / "etcd")
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "etcd-0" / "data")
+    cluster.start_process("etcd", 0)
+    wait_until(
+        lambda: not run_catalog_command(cluster, "restore", tmp_path / "backup", expected_exit_code=None).exit_code,
+        "the backup is restored",
+    )
+    cluster.start()
+    client.run("ls", expected_exit_code=EXIT_REFUSED)
+    assert cluster.get_bytes("data") == RECORDS
+    restart_from_etcd_copy(cluster, tmp_path / "etcd")
+    client.run("rm", "data", expected_exit_code=EXIT_REFUSED)
+    assert cluster.get_bytes("data") == RECORDS
+
+
+@parametrize_runbook("it equals a cluster that has shrunk to one worker")
+def test_only_live_worker_of_a_snapshot_does_not_confirm_it(start_cluster, tmp_path, follows_runbook):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
     cluster.put_bytes("data", RECORDS, "--replicas", 3)
     client = NamedClient(cluster, "writer", "former")
@@ -171,30 +203,47 @@ def test_only_live_worker_of_a_snapshot_does_not_confirm_it(start_cluster, tmp_p
     cluster.kill_workers_and_wait(2)
     start_workers(cluster, 0, 1)
     cluster.run("credentials", "token", "revoke", "--name", "former")
-    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd", follows_runbook)
     start_workers(cluster, 2)
-    client.run("rm", "data")
+    client.run("rm", "data", expected_exit_code=EXIT_REFUSED if follows_runbook else 0)
     cluster.start()
     assert "data" in cluster.list_datasets()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failover must not stop a queued job")
-def test_cancelled_replacement_that_is_revived_deletes_no_export(start_cluster, tmp_path):
+def revive_cancelled_replacement(start_cluster, tmp_path, follows_runbook, *command):
+    """`command` is queued in the snapshot, and cancelled afterwards. The worker that has missed that starts first."""
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s", disk_bandwidth="500MB/s")
-    cluster.put_bytes("data", RECORDS)
+    cluster.put_bytes("data", RECORDS, "--replicas", 3)
     cluster.run("export", "data", "night")
     cluster.put_bytes("wrong", make_records(10), "--replicas", 3)
     start_blocking_job(cluster)
-    cluster.run("export", "wrong", "night", "--replace", "--job-id", "mistake", "--detach")
+    cluster.run(*command, "--replace", "--job-id", "mistake", "--detach")
     copy_etcd_directory(cluster, tmp_path / "etcd")
     cluster.kill_workers_and_wait(2)
     cluster.run("cancel", "mistake")
-    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd", follows_runbook)
     end_blocking_job(cluster)
     start_workers(cluster, 2)
     cluster.run("wait", "mistake", expected_exit_code=None)
-    cluster.start()
+    if follows_runbook:
+        cluster.start()
+    else:
+        wait_for_renewal(cluster)
+    return cluster
+
+
+@parametrize_runbook("a failover must not stop a queued job")
+def test_cancelled_replacement_that_is_revived_deletes_no_export(start_cluster, tmp_path, follows_runbook):
+    cluster = revive_cancelled_replacement(start_cluster, tmp_path, follows_runbook, "export", "wrong", "night")
     assert read_latest_export(list_export_directories(cluster)) == RECORDS
+
+
+@parametrize_runbook("after a failover, the queued job of an administrator must free the space")
+def test_cancelled_replacement_that_is_revived_deletes_no_dataset(start_cluster, tmp_path, follows_runbook):
+    cluster = revive_cancelled_replacement(
+        start_cluster, tmp_path, follows_runbook, "sort", "wrong", "data", "--replicas", 1)
+    is_listed = any(cluster.get_bytes(name) == RECORDS for name in cluster.list_datasets())
+    assert is_listed
 
 
 def test_cancelled_revived_export_keeps_its_files(start_cluster, tmp_path):

@@ -2,6 +2,7 @@
 
 import pytest
 from harness.backups import restore_under_new_prefix, run_catalog_command
+from harness.busy_queue import start_blocking_job
 from harness.clients import NamedClient
 from harness.records import make_records
 from harness.snapshots import start_leader
@@ -28,6 +29,25 @@ def test_administrator_frees_space_and_deletes_exports(cluster):
     wait_until(lambda: not directory.exists(), "the replaced generation is deleted")
     cluster.run("export", "copied", "other", "--replace")
     cluster.run("unexport", "other")
+
+
+@pytest.mark.parametrize("command", ["sort", "export"])
+def test_queued_replacement_completes_after_the_failover(start_cluster, command):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s", disk_bandwidth="500MB/s")
+    cluster.put_bytes("old", RECORDS)
+    cluster.run("export", "old", "old")
+    cluster.put_bytes("new", make_records(10))
+    [directory] = cluster.list_disks(0)[0].glob("data/" + cluster.list_datasets()["old"]["dataset_id"])
+    start_blocking_job(cluster)
+    options = ["--replicas", 1] if command == "sort" else []
+    cluster.run(command, "new", "old", *options, "--replace", "--job-id", "queued", "--detach")
+    cluster.kill("coordinator", 0)
+    cluster.kill("worker", 1)
+    start_leader(cluster, worker_count=1)
+    cluster.run("cancel", "blocker", expected_exit_code=None)
+    cluster.run("wait", "queued")
+    if command == "sort":
+        wait_until(lambda: not directory.exists(), "the replaced generation is deleted")
 
 
 def test_removed_dataset_does_not_block_the_removal_of_a_worker(cluster):

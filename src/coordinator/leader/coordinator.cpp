@@ -41,9 +41,9 @@ TermState begin_term(catalog::CatalogStore& store, CoordinatorEnvironment& envir
   return term;
 }
 
-// If a worker knows a leader that the catalog has not had, or a later version of the catalog, either this leader has
-// been deposed, and the commit fails, or etcd has been restored from a snapshot. The next term then begins as after the
-// restore of a backup.
+// If a worker knows a leader that the catalog has not had, a later version of the catalog, or a restored catalog that
+// has replaced it, either this leader has been deposed, and the commit fails, or etcd has been restored from a
+// snapshot. The next term then begins as after the restore of a backup.
 void end_term_if_outdated(TermState& term, catalog::CatalogStore& store, const pb::Registration& registration,
                           bool has_any_registration) {
   const auto known = std::ranges::find(registration.known_leaders(), term.catalog_id, &pb::StoredLeader::catalog_id);
@@ -56,13 +56,15 @@ void end_term_if_outdated(TermState& term, catalog::CatalogStore& store, const p
   const std::uint64_t version = next_term == term.term_starts.end() ? announced_version : next_term->catalog_version();
   const bool is_unknown_leader =
       next_term != term.term_starts.begin() && std::prev(next_term)->leader_revision() != known->leader_revision();
-  if (!is_unknown_leader && known->catalog_version() <= version) return;
+  const bool has_successor = !known->successor_prefix().empty();
+  if (!is_unknown_leader && !has_successor && known->catalog_version() <= version) return;
   commit_restored_catalog(store, term.environment.generate_id(), term.environment.get_unix_ms(),
                           /*min_outdated_revision=*/std::min(known->leader_revision() + 1, term.leader_revision));
   const std::string message = fmt::format(
-      "worker {} has seen leader_revision={} and catalog_version={}, but etcd is back at leader_revision={} and "
+      "worker {} has seen leader_revision={} and catalog_version={}{}, but etcd is back at leader_revision={} and "
       "catalog_version={}",
-      registration.worker(), known->leader_revision(), known->catalog_version(), term.leader_revision, version);
+      registration.worker(), known->leader_revision(), known->catalog_version(),
+      has_successor ? " before a restore" : "", term.leader_revision, version);
   term.record_event("", "catalog_id_renewed", message);
   throw catalog::LeadershipLost(message);
 }
