@@ -36,7 +36,7 @@ The header has the version at the start of recent terms, so a snapshot cannot ca
 an attempt to defer the increments, which a failover would have lost.
 
 A fifth tester revoked a token before any worker had registered, and in a catalog that had been restored since the snapshot. A
-revocation now always increments the version, and a worker that meets a restored catalog increments the versions of the earlier ones
+revocation now always increments the version, and a worker that meets a restored catalog marks the earlier ones
 (`test_snapshot_revives_no_token_that_another_leader_has_revoked`).
 
 A tester of the majority rule found that it also restricted an administrator's jobs, counted workers that had long been down after a
@@ -44,10 +44,30 @@ complete outage, blocked `nodes remove` for a removed dataset, and let a backup 
 (`test_unconfirmed_catalog.py`). It also missed the retry of an export, and a leader that only the lost history had. The header now
 lists every recent leader, so a worker that knows another one reveals the snapshot.
 
-**Open.** Workers that are down in the snapshot do not count as missing. Counting them was tried, and left a cluster that had shrunk
-unconfirmed for good. The leader does not know that the retry of a forgotten job replaces an export, and refusing every retry would stop
-a nightly script while a rack is down. A replacement that the snapshot has queued also runs on an unconfirmed catalog, although it was
-cancelled since. Holding it back was not tried: every queued job would wait after a failover with a lost rack. All three have expected failures.
+That mark was at first an increment of the stored version. An independent tester of the restore, which is a model, took a snapshot after a
+job had ended while all workers were down. It already had that version, so it went unnoticed with all workers up, and a revoked
+token removed a dataset. The leader now takes the worker's `successor_prefix` as the proof, whatever the versions are
+(`test_workers_reveal_a_snapshot_from_before_a_restore_whose_version_they_lack`).
+
+Only the operator knows for certain that a snapshot was restored. The runbook therefore runs `catalog backup` and `catalog restore` on it before
+a coordinator starts, which needs no worker's help. The tests with `follows_runbook` show that for a revoked token and for revived jobs.
+
+**Open.** These remain if coordinators start directly on a snapshot. In each, the catalog and the running workers have the same state as after
+a failover during the outage of the other workers, so any guard applies to that failover too. Each has an expected failure.
+
+Workers that are down in the snapshot do not count as missing. Counting them was tried, and left a cluster that had shrunk
+unconfirmed for good.
+
+Three more guards were built for an unconfirmed catalog. Each prevented its loss, and was dropped for its effect on a failover with half of the workers down:
+
+| Loss | Guard | Effect on that failover |
+| --- | --- | --- |
+| A queued `export --replace`, cancelled after the snapshot, runs | A replacement from an earlier leader waits | The export does not run |
+| The same with an administrator's `sort --replace` | The retirement by a job from an earlier leader is provisional | The replaced generation keeps its space, which had made later merges fail |
+| A revoked token retries an export whose job is forgotten | A named client's retry replaces no export | Such a retry exits with 3, also with a valid token |
+
+`test_queued_replacement_completes_after_the_failover` fails with the first two. Not built: keeping a replaced export on the workers until the
+confirmation, and giving up provisional files when space is short. Both would avoid the wait, but must reach every check of free space.
 
 If most workers have missed a revocation, and only they register, every message is the same as in a failover during the outage
 of the others. That cluster must free space, so the outdated workers delete their files. The other workers keep theirs, which a second
