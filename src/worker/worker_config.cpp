@@ -40,16 +40,18 @@ std::string get_label(const ConfigTable& table, std::string_view key, const std:
   return label;
 }
 
+constexpr Seconds kResolutionTimeout{10};
+
 // A path on a file system that has failed or hangs cannot be resolved, and must not prevent the start.
-std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, std::string_view key) {
-  constexpr Seconds kResolutionTimeout{10};
+std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, std::string_view key,
+                                                      Seconds timeout = kResolutionTimeout) {
   std::vector<std::filesystem::path> paths = table.get_paths(key);
   for (std::filesystem::path& path : paths) {
     const auto resolved = std::make_shared<std::filesystem::path>(path);
     const io::DiskFuture resolution;
     std::make_shared<io::CallQueue>(1)->submit(
         {}, [resolved] { *resolved = io::resolve_dangling_links(*resolved); }, resolution.make_callback());
-    if (resolution.wait_for(kResolutionTimeout, /*stop=*/{})) path = *resolved;
+    if (resolution.wait_for(timeout, /*stop=*/{})) path = *resolved;
   }
   return paths;
 }
@@ -66,7 +68,10 @@ void load_addresses(const ConfigTable& table, WorkerConfig& config) {
 }
 
 std::vector<io::DiskOptions> load_disks(const ConfigTable& table, const ConfigTable& emulation) {
-  const std::vector<std::filesystem::path> directories = get_resolved_paths(table, "disks");
+  const Seconds io_timeout = table.get_duration("io_timeout", io::DiskOptions().io_timeout);
+  if (io_timeout <= Seconds::zero()) table.reject_value("io_timeout", "must be positive");
+  const std::vector<std::filesystem::path> directories =
+      get_resolved_paths(table, "disks", std::min(io_timeout, kResolutionTimeout));
   if (directories.empty() || std::ssize(directories) > io::kMaxDiskCount) {
     table.reject_value("disks", fmt::format("must list 1 to {} directories", io::kMaxDiskCount));
   }
@@ -74,8 +79,6 @@ std::vector<io::DiskOptions> load_disks(const ConfigTable& table, const ConfigTa
   if (!emulation_files.empty() && emulation_files.size() != directories.size()) {
     emulation.reject_value("disk_files", fmt::format("must list one file for each of {} disks", directories.size()));
   }
-  const Seconds io_timeout = table.get_duration("io_timeout", io::DiskOptions().io_timeout);
-  if (io_timeout <= Seconds::zero()) table.reject_value("io_timeout", "must be positive");
   std::vector<io::DiskOptions> disks;
   for (const std::filesystem::path& directory : directories) {
     const auto overlaps = [&](const io::DiskOptions& other) {
