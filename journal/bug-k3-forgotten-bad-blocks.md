@@ -18,5 +18,10 @@ kept them, and a tester found repaired files marked (`test_restore_does_not_mark
 the catalog by reporting a second. The leader now merges the reported ranges into the stored ones
 (`test_second_bad_block_on_a_read_only_disk_keeps_the_first_known`).
 
+**Open.** The cost of a restore above. Keeping the marks was the first attempt. A mark in a backup does not say which
+incarnation of the file it describes, because a repair rewrites a file under the same ID. Keeping marks until a repair has read
+the file would make repaired datasets look `unavailable` after a restore; that variant was not tried. The expected failure is
+`test_restore_keeps_the_bad_block_of_a_read_only_disk_whose_worker_has_restarted`.
+
 **Tests.** `test_damage_that_get_has_met_outlasts_a_restart_of_all_processes`,
 `test_bad_block_on_a_read_only_disk_stays_known` and `test_rm_deletes_the_damage_file` in test_known_damage.py.

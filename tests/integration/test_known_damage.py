@@ -257,3 +257,20 @@ def test_second_bad_block_on_a_read_only_disk_keeps_the_first_known(start_cluste
         # The worker reports its damage no later than the end of its next task.
         cluster.run("verify", "input")
         assert get_condition(cluster)[0] == "unavailable"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore drops the catalog's bad blocks")
+def test_restore_keeps_the_bad_block_of_a_read_only_disk_whose_worker_has_restarted(cluster, tmp_path):
+    with use_disk_images(cluster, [cluster.list_disks(0)[0]]) as (image,):
+        cluster.put_bytes("data", RECORDS)
+        flip_byte(list_locations(cluster)[0][0]["path"], 7)
+        image.remount_read_only()
+        cluster.get_bytes("data")
+        wait_until(lambda: get_condition(cluster) == ("degraded", 0), "the damage is known")
+        cluster.restart("worker", 0)
+        # This commits the worker's record.
+        for command in ("drain", "undrain"):
+            cluster.run("nodes", command, "worker-0")
+        run_catalog_command(cluster, "backup", tmp_path / "backup")
+        restore_under_new_prefix(cluster, tmp_path / "backup")
+        assert get_condition(cluster) == ("degraded", 0)
