@@ -20,4 +20,11 @@ workers gave `SURVIVES` 0, and an outage of two of four cost a parity for good. 
 the originals now stay listed, and a drain keeps the old parity. Such a worker stays `draining`. On full disks, it takes
 two repairs after a return: one frees the space of the copies, and the next encodes.
 
+**Regression.** An independent tester of that fix, which is a model, found that a rebuilt partition still belonged to the dead
+worker, because the original is listed first. No live worker's `.local` had it. The order cannot change, since the tolerance
+of the parity and the choice of the redundant replica depend on it. So the mount now goes by the latest copy of a file with parity,
+and a repair drops an unreachable copy whose original is usable again. `manifest` omits the location on a removed worker if
+the file has another. The tests are `test_rebuilt_partition_passes_to_a_live_worker_although_its_original_stays_listed` and
+`test_partition_passes_back_to_its_original_if_the_copy_is_lost`.
+
 **Tests.** test_repair_without_parity_space.py, and `test_drain_keeps_the_parity_if_too_few_failure_domains_stay`.

@@ -6,6 +6,8 @@ from contextlib import ExitStack
 import pytest
 from harness.mounts import mount_cluster, read_partitions, requires_fuse
 from harness.records import assert_same_records, make_records, sort_records
+from harness.stored_files import get_node_index, list_locations, set_repair_delay
+from harness.waiting import wait_until
 
 pytestmark = requires_fuse
 RECORDS = make_records(100_000)
@@ -68,3 +70,33 @@ def test_move_shows_at_once_and_leaves_open_directories_readable(start_cluster, 
                 contents[name] = file.read()
         os.close(directory)
     assert_same_records(b"".join(contents[name] for name in sorted(contents)), RECORDS)
+
+
+def repair_on_two_failure_domains(start_cluster):
+    """Returns a cluster whose manifest lists the originals on worker 0, which is down, and their copies."""
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="4s")
+    set_repair_delay(cluster, "1h")
+    cluster.put_bytes("input", RECORDS)
+    cluster.run("sort", "input", "data", "--parity")
+    cluster.kill_workers_and_wait(0)
+    assert "replicas_restored: dataset data" in cluster.run("repair", expected_exit_code=None).stderr
+    return cluster
+
+
+def test_rebuilt_partition_passes_to_a_live_worker_although_its_original_stays_listed(start_cluster, mount_workers):
+    cluster = repair_on_two_failure_domains(start_cluster)
+    assert_partitions_are_local_once(mount_workers(cluster, 3)[1:])
+    cluster.run("nodes", "remove", "worker-0")
+    assert all(locations[0]["path"] for locations in list_locations(cluster))
+
+
+def test_partition_passes_back_to_its_original_if_the_copy_is_lost(start_cluster, mount_workers):
+    cluster = repair_on_two_failure_domains(start_cluster)
+    copy_index = next(get_node_index(locations[-1]) for locations in list_locations(cluster) if len(locations) > 1)
+    cluster.start_process("worker", 0)
+    wait_until(lambda: cluster.list_nodes()["worker-0"]["state"] != "down", "worker 0 is up")
+    cluster.kill_workers_and_wait(copy_index)
+    cluster.run("repair", expected_exit_code=None)
+    mounts = mount_workers(cluster, 3)
+    del mounts[copy_index]
+    assert_partitions_are_local_once(mounts)

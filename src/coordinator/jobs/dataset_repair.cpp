@@ -372,10 +372,14 @@ std::size_t DatasetRepair::remove_superseded_replicas(pb::Manifest& manifest, bo
   for (pb::DataFile* file : list_files(manifest)) {
     const ReplicaSpread spread = get_replica_spread(*file, workers, DrainPolicy::kVacate);
     if (!target.is_met(spread)) continue;
+    // An unreachable copy of a usable original is no original itself. It would keep its partition on its worker.
+    const bool is_first_usable =
+        is_replica_usable(workers, file->id(), file->replicas(0)) && !is_holder_draining(workers, file->replicas(0));
     removed_count += remove_replicas(*file, [&](const pb::Replica& replica) {
       const auto worker = workers.find(replica.worker());
       if (worker == workers.end()) return true;
-      if (keeps_originals && (worker->second.is_draining || !is_disk_reachable(workers, replica))) return false;
+      const bool is_absent_original = !is_first_usable && !is_disk_reachable(workers, replica);
+      if (keeps_originals && (worker->second.is_draining || is_absent_original)) return false;
       if (worker->second.is_draining) return true;
       // A mirror or a shared file takes no managed space, and is of use again when its worker or root returns.
       if (replica.has_imported() && (!worker->second.is_live || !spread.has_managed_replica)) return false;

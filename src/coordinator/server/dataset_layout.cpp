@@ -1,5 +1,6 @@
 #include "coordinator/server/dataset_layout.h"
 
+#include <algorithm>
 #include <map>
 
 #include "record/tally.h"
@@ -37,7 +38,11 @@ std::string find_missing_terminator(const pb::ImportedFile& imported, std::uint6
 pb::FileLayout describe_file(const pb::DatasetHeader& header, const pb::DataFile& file, const NodesByName& nodes) {
   pb::FileLayout layout;
   layout.set_record_count(file.record_count());
+  const auto is_on_member = [&](const pb::Replica& replica) { return nodes.contains(replica.worker()); };
+  const bool has_member_replica = std::ranges::any_of(file.replicas(), is_on_member);
   for (const pb::Replica& replica : file.replicas()) {
+    // A removed worker stays in the manifest until the next repair of the dataset.
+    if (has_member_replica && !is_on_member(replica)) continue;
     pb::FileLocation& location = *layout.add_locations() =
         locate_replica(header.dataset_id(), file.id(), replica, nodes);
     location.set_missing_terminator(
