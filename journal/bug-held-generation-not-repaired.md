@@ -12,4 +12,11 @@ repair's own reference does not count, so `rm` still ends the repair of a datase
 
 **Cost.** Such a repair takes time and space, and `repair` exits with 1 if it cannot restore that generation.
 
-**Test.** `test_open_file_of_a_removed_dataset_outlasts_two_losses_with_a_repair_between` in test_mount_faults.py.
+**Regression.** An independent tester of that fix, which is a model, found that a repair took the newest dataset first,
+with or without a name. A removed dataset thus took the free space, and an older named one was lost with the next worker.
+Named datasets now go first. A removed one can still use up space that a later repair would need, until its reader closes it.
+
+**Residue.** That tester also found that no repair read the marked sole replica of such a generation, so a queued sort failed
+although the file was intact. A bad replica now counts as a need for repair too. `repair` exits with 1 while it stays bad and is held.
+
+**Tests.** test_repair_of_held_generations.py, and `test_open_file_of_a_removed_dataset_outlasts_two_losses_with_a_repair_between` in test_mount_faults.py.

@@ -73,3 +73,24 @@ def test_reduced_parity_is_repaired_without_the_delay(start_cluster):
         cluster.run("nodes", "undrain", worker)
     cluster.put_bytes("next", RECORDS)
     wait_until(lambda: get_condition(cluster) == ("healthy", 2), "the next publication has triggered a repair")
+
+
+def test_preempted_scrub_does_not_block_the_repair_of_a_known_bad_block(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, memory="64MiB")
+    set_repair_delay(cluster, "12s")
+    cluster.put_bytes("small", make_records(10))
+    cluster.run("generate", "data", "--records", 600_000)
+    flip_byte(list_locations(cluster)[0][0]["path"], 7)
+    cluster.get_bytes("data")
+    # The scrub takes 80 s at this rate.
+    cluster.throttle_workers("500kB/s")
+    cluster.run("repair", "--scrub", "--job-id", "scrub", "--detach")
+
+    def preempt_scrub_and_find_repair():
+        if "job_preempted" not in cluster.run_json("status", "scrub").get("counters", {}):
+            cluster.run("verify", "small", "--priority", 1, "--deadline", "1ms")
+        return len(list_repair_states(cluster)) > 1
+
+    wait_until(preempt_scrub_and_find_repair, "an automatic repair is submitted", 60)
+    cluster.throttle_workers("1GB/s")
+    wait_until(lambda: get_condition(cluster) == ("healthy", 1), "the dataset is repaired")

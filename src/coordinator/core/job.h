@@ -56,7 +56,7 @@ class JobContext {
   virtual bool try_wait_for_input() = 0;
   // Returns the dataset that publish() would replace now, or null.
   virtual ManifestPointer find_replaced_dataset() const = 0;
-  // Returns all named datasets and the retired ones that need a draining worker, and pins them until the job ends.
+  // Pins and returns all named datasets, and then the retired ones that need a repair, each group newest first.
   virtual std::vector<ManifestPointer> pin_all_datasets() = 0;
   // Replaces those pins by one, and returns the current manifest. Returns null if it is no longer one of those.
   virtual ManifestPointer pin_only_dataset(const pb::DatasetHeader& header) = 0;

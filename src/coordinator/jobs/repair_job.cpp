@@ -22,8 +22,8 @@ std::uint64_t compute_fault_fingerprint(const WorkerMap& workers) {
   return compute_fingerprint(state);
 }
 
-// Repairs one dataset after another, newest first. It then visits those again that a later fault may have affected, so
-// that the outcome describes the end of the job.
+// Repairs one dataset after another, in the order of JobContext::pin_all_datasets(). It then visits those again that a
+// later fault may have affected, so that the outcome describes the end of the job.
 class RepairJob final : public Job {
  public:
   RepairJob(const pb::RepairRequest& request, JobContext& context)
@@ -37,9 +37,6 @@ class RepairJob final : public Job {
       const bool needs_scrub = should_scrub_ && !context_.is_dataset_scrubbed(manifest->header().dataset_id());
       datasets_.push_back({.manifest = std::move(manifest), .needs_scrub = needs_scrub});
     }
-    // The output of a sort that has lost a worker does not wait for its input.
-    std::ranges::stable_sort(datasets_, std::greater(),
-                             [](const DatasetState& dataset) { return dataset.manifest->header().created_unix_ms(); });
     continue_repair();
   }
 

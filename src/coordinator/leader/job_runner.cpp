@@ -57,7 +57,8 @@ bool is_maintained(const ClusterState& cluster, const DatasetPin& dataset) {
   if (!cluster.datasets.is_retired(dataset->get_id())) return true;
   const bool has_reader = dataset.use_count() > kUnusedReferenceCount;
   const DatasetCondition& condition = dataset->get_condition(cluster.membership);
-  return !condition.needed_draining_workers.empty() || (has_reader && condition.is_repairable);
+  return !condition.needed_draining_workers.empty() ||
+         (has_reader && (condition.is_repairable || condition.has_bad_replica));
 }
 
 }  // namespace
@@ -455,6 +456,11 @@ std::vector<ManifestPointer> JobRunner::pin_all_datasets() {
     pins_.push_back(dataset);
     manifests.push_back(dataset->get_manifest());
   }
+  // Named datasets get the free space first. The output of a sort that has lost a worker does not wait for its input.
+  std::ranges::stable_sort(manifests, std::greater(), [this](const ManifestPointer& manifest) {
+    const pb::DatasetHeader& header = manifest->header();
+    return std::pair(!cluster_.datasets.is_retired(header.dataset_id()), header.created_unix_ms());
+  });
   return manifests;
 }
 

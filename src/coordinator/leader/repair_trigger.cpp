@@ -50,17 +50,18 @@ void RepairTrigger::check_datasets(bool may_submit) {
     return entry.second->is_running() && entry.second->get_request().repair().scrub();
   });
   const bool is_scrubbing = scrub != queue_.get_jobs().end();
+  // Further preemptions may keep such a scrub from ever reaching the bad replicas.
+  const bool is_scrub_preempted =
+      is_scrubbing && scrub->second->get_record().status().counters().contains("job_preempted");
   for (const DatasetPin& dataset : cluster_.datasets.list_all()) {
     const DatasetCondition& condition = dataset->get_recent_condition(cluster_.membership);
     if (!condition.is_repairable && !condition.has_bad_replica) continue;
-    const bool is_needed_without_name = condition.is_repairable || !condition.needed_draining_workers.empty();
-    if (cluster_.datasets.is_retired(dataset->get_id()) && !is_needed_without_name) continue;
     RepairNeed& need = needs_[dataset->get_id()] = previous_needs[dataset->get_id()];
     if (need.attempt_count > 0 && !may_submit) continue;
     const bool is_recheck = need.attempt_count > 0 && !condition.is_repairable;
     // A scrub replaces the bad replicas of its current dataset itself, and would otherwise restart at each finding.
-    if (is_scrubbing && scrub->second->is_repairing_dataset(dataset->get_id()) && !condition.has_unreachable_replica &&
-        condition.needed_draining_workers.empty()) {
+    if (is_scrubbing && !is_scrub_preempted && scrub->second->is_repairing_dataset(dataset->get_id()) &&
+        !condition.has_unreachable_replica && condition.needed_draining_workers.empty()) {
       continue;
     }
     // Repairs that keep failing must not interrupt a scrub for ever.
