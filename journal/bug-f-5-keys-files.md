@@ -30,6 +30,9 @@ so no rule is right for both. Refusing it if a record shares its first 15 digits
 sequential IDs of 16 digits, that refuses correct files which 0.4.1 accepts. The expected failure is
 `test_key_that_has_lost_digits_is_refused`.
 
+A quoted key after a blank or a parenthesis, or in typographic quotes, is missed too. No fix was tried, because each wider
+rule so far has refused correct keys. The expected failure is `test_quoted_key_after_a_blank_is_refused`.
+
 **Cost.** An absent key that really has such characters, or a blank key, can need `--hex`. An absent number in a text field
 takes up to two more lookups.
 

@@ -47,6 +47,14 @@ An independent tester of these fixes, which is a model, found more faults:
 A stored ctime was rejected, because any earlier `chown` or backup of hard links would keep the export. For an export of
 0.4.1, the ctime alone was rejected, because the rename of a parent directory changes none.
 
+A second such tester found three faults in those fixes:
+
+| Symptom | State |
+| --- | --- |
+| An `export` without `--replace` overwrote a restored part that its worker had kept, while another worker's removal was pending | Fixed: each worker may replace only what its own pending removal lists. `test_export_does_not_replace_a_restored_part_whose_removal_has_ended` |
+| The removal of all exports of a job waits for the reference workers of any one | Open, no fix tried. It needs a removal for each export; without the wait, a restored part is lost. `test_deferred_removal_does_not_wait_for_the_holder_of_another_export` |
+| An `export` is still refused if the pending `unexport` had another spelling, or selected by age | Open, no fix tried. `test_export_replaces_a_part_whose_removal_by_age_is_pending` |
+
 ## Open: two restores in place that the ctime does not reveal
 
 Both were found by reading the code. They need a restore that keeps the inodes and mtimes, and that is not also made on

@@ -383,3 +383,23 @@ def test_holder_of_a_replaced_export_with_a_copied_directory_is_removed_without_
     cluster.kill_workers_and_wait(2)
     cluster.run("export", "data", "night", "--replace")
     cluster.run("nodes", "remove", "worker-2")
+
+
+def test_export_does_not_replace_a_restored_part_whose_removal_has_ended(start_cluster):
+    """The removal stays pending for worker 3, which has no part."""
+    cluster = start_cluster(nodes=4, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", OLD_RECORDS, "--replicas", 4)
+    cluster.kill_workers_and_wait(3)
+    cluster.run("export", "data", "night")
+    backups = create_backups(cluster, "night")
+    cluster.kill_workers_and_wait(2)
+    cluster.run("unexport", "night", "--job-id", "removal")
+    for directory, backup in backups.items():
+        copy_missing_files(backup, directory)
+    mtime_ns = directory.stat().st_mtime_ns
+    cluster.start_process("worker", 2)
+    wait_until(lambda: directory.stat().st_mtime_ns != mtime_ns, "the removal has begun")
+    wait_for_tasks(cluster, 2, "removal")
+    cluster.kill_workers_and_wait(0, 1)
+    cluster.run("export", "data", "night", expected_exit_code=EXIT_REFUSED)
+    assert read_latest_export(list(backups)) == OLD_RECORDS

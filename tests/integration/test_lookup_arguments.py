@@ -161,3 +161,9 @@ def test_quoted_or_misplaced_key_that_has_records_is_refused(cluster):
 def test_key_that_has_lost_digits_is_refused(cluster, key, line):
     create_sorted_dataset(cluster, [f"{key:34}".encode()], "0:34")
     cluster.run("get", "sorted", "-", "--keys-from", "-", stdin_bytes=line, expected_exit_code=EXIT_INVALID_INPUT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only quotes at the start of a line are recognized")
+def test_quoted_key_after_a_blank_is_refused(card_cluster):
+    options = {"stdin_bytes": b" '41110002'", "expected_exit_code": EXIT_INVALID_INPUT}
+    card_cluster.run("get", "sorted", "-", "--keys-from", "-", **options)

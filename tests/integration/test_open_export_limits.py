@@ -3,6 +3,7 @@
 import glob
 import os
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -11,7 +12,7 @@ from harness.disk_images import use_disk_images
 from harness.exports import list_export_directories, list_exported_files, restart_with_roots, wait_for_tasks
 from harness.exports import restart_with_permission_checks
 from harness.mounts import mount_bindfs, requires_fuse
-from harness.program import EXIT_FAILED
+from harness.program import BINARY, EXIT_FAILED
 from harness.records import make_records
 from harness.small_disks import mount_tmpfs
 from harness.waiting import wait_until
@@ -202,3 +203,64 @@ def test_cancellation_does_not_hide_an_unusable_root_from_an_unexport(start_clus
         exit_code = cluster.run("wait", "removal", expected_exit_code=None).exit_code
         roots[1].chmod(0o755)
         assert exit_code != 0
+
+
+def export_one_file(cluster, directory):
+    """Returns the index of the worker that has the file."""
+    cluster.put_bytes("small", RECORDS[:100])
+    cluster.run("export", "small", directory)
+    [path] = list_exported_files(list_export_directories(cluster, directory))
+    return int(path.relative_to(cluster.directory).parts[0].removeprefix("worker-"))
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a worker that is down may still have the export")
+def test_unexport_ignores_an_earlier_export_that_a_consumer_has_deleted(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    holder_index = export_one_file(cluster, "night")
+    for directory in list_export_directories(cluster):
+        shutil.rmtree(directory)
+    cluster.kill_workers_and_wait(holder_index)
+    cluster.run("export", "small", "night")
+    cluster.run("unexport", "night")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="one task removes all exports of a job")
+def test_deferred_removal_does_not_wait_for_the_holder_of_another_export(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS, "--replicas", 3)
+    cluster.run("export", "data", "night")
+    holder_index = export_one_file(cluster, "summary")
+    returning_index = (holder_index + 1) % 3
+    cluster.kill_workers_and_wait(returning_index)
+    cluster.run("unexport", ".", "--older-than", "0s")
+    cluster.kill_workers_and_wait(holder_index)
+    cluster.start_process("worker", returning_index)
+    wait_until(lambda: not list_export_directories(cluster), "the export is gone", 10)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a removal with the same spelling counts")
+def test_export_replaces_a_part_whose_removal_by_age_is_pending(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS)
+    cluster.run("export", "data", "night")
+    cluster.kill_workers_and_wait(1)
+    cluster.run("unexport", ".", "--older-than", "0s")
+    cluster.kill_workers_and_wait(0)
+    cluster.start_process("worker", 1)
+    wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker 1 is up")
+    cluster.run("export", "data", "night")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a directory to another group")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a chmod by a process outside the group clears S_ISGID")
+def test_export_inherits_the_group_of_its_root_under_any_umask(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.put_bytes("data", RECORDS)
+    cluster.stop()
+    root = cluster.list_disks(0)[0] / "export"
+    os.chown(root, 0, 4321)
+    root.chmod(0o2750)
+    command = ["setpriv", "--bounding-set=-fsetid", BINARY, "cluster", "start", "--directory", cluster.directory]
+    subprocess.run(command, check=True, umask=0o077)
+    cluster.run("export", "data", "night")
+    assert {path.stat().st_gid for path in root.rglob("*")} == {4321}

@@ -167,3 +167,25 @@ def test_file_that_two_mounts_of_one_host_show_is_refused(start_cluster, tmp_pat
         error = cluster.run("import", "raw", "--glob", "part", expected_exit_code=EXIT_INVALID_INPUT).stderr
         assert "same file" in error
         cluster.stop()
+
+
+def test_rerun_with_a_count_ignores_an_unrelated_directory_while_a_worker_is_down(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    restart_with_permission_checks(cluster)
+    paths = import_files(cluster, "--expect-files", 3)
+    (paths[0].parents[1] / "private").mkdir(mode=0)
+    cluster.kill_workers_and_wait(2)
+    cluster.run(*IMPORT, "--expect-files", 3)
+
+
+def test_rerun_fails_if_an_unreadable_directory_hides_a_mirror(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1)
+    restart_with_permission_checks(cluster)
+    options = ["--mirrored", "--expect-files", 1]
+    path = import_files(cluster, *options)[0]
+    path.write_bytes(RECORDS[:1000])
+    path.parent.chmod(0)
+    try:
+        assert "Permission denied" in cluster.run(*IMPORT, *options, expected_exit_code=EXIT_INVALID_INPUT).stderr
+    finally:
+        path.parent.chmod(0o755)

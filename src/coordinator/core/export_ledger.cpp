@@ -113,17 +113,19 @@ std::set<std::uint64_t> ExportLedger::list_changing_export_ids() const {
   return export_ids;
 }
 
-void ExportLedger::set_removed_exports(pb::ExportTask& task) const {
-  task.clear_removed_exports();
+RemovedExportsByWorker ExportLedger::list_removed_exports(const std::string& directory) const {
+  RemovedExportsByWorker removed_exports;
   for (const auto& [attempt, cleanup] : cleanups_) {
     const pb::ExportTask& removal = cleanup.record.task();
-    const bool is_pending = cleanup.record.has_job_ended() && !cleanup.workers.empty();
-    if (!is_pending || removal.mode() != pb::ExportTask::unexport || removal.directory() != task.directory()) continue;
+    if (!cleanup.record.has_job_ended()) continue;
+    if (removal.mode() != pb::ExportTask::unexport || removal.directory() != directory) continue;
     // A cleanup that does not compare the ctime would delete the export with any.
     const std::int64_t max_ctime_ms = removal.has_max_marker_ctime_ms() ? removal.max_marker_ctime_ms() : INT64_MAX;
-    for (const std::uint64_t export_id : removal.inspected_export_ids())
-      (*task.mutable_removed_exports())[export_id] = max_ctime_ms;
+    for (const std::uint64_t export_id : removal.inspected_export_ids()) {
+      for (const auto& entry : cleanup.workers) removed_exports[entry.first][export_id] = max_ctime_ms;
+    }
   }
+  return removed_exports;
 }
 
 std::map<std::uint64_t, ExportLedger::Cleanup>::iterator ExportLedger::find_running_job(const std::string& job_id) {

@@ -15,6 +15,7 @@ namespace pipesort::coordinator {
 inline std::uint64_t get_id_of_copies(std::uint64_t export_id) { return ~export_id; }
 
 using WorkersByExportId = std::map<std::uint64_t, std::set<std::string>>;
+using RemovedExportsByWorker = std::map<std::string, std::map<std::uint64_t, std::int64_t>>;
 
 // Returns a task that runs `step` on every export below the roots of a worker.
 pb::ExportTask make_export_search(pb::ExportTask::Step step);
@@ -35,8 +36,9 @@ class ExportLedger {
   // Returns the parts of those exports that are gone, so that only copies of them can exist.
   std::set<std::uint64_t> list_removed_part_ids() const;
 
-  // Sets `task.removed_exports`, so that an export need not wait for the deferred removal of its directory.
-  void set_removed_exports(pb::ExportTask& task) const;
+  // Returns ExportTask.removed_exports for each worker whose deferred removal of `directory` is pending, so that an
+  // export need not wait for it. A worker that has run its removal may have kept a restored export.
+  RemovedExportsByWorker list_removed_exports(const std::string& directory) const;
 
   bool has_begun(const std::string& job_id) { return find_running_job(job_id) != cleanups_.end(); }
   // Returns the number that an attempt would get now. It is about the Unix time in milliseconds.

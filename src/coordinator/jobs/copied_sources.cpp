@@ -90,6 +90,18 @@ void refuse_forbidden_directories(const TaskOutcomes& listings) {
   }
 }
 
+// Returns whether one of `files` is not listed, and may lie in a directory that its worker may not read.
+bool may_have_hidden_file(const pb::SourceFiles& files, const TaskOutcomes& listings,
+                          const std::unordered_set<std::uint64_t>& listed_fingerprints) {
+  if (!files.worker().empty()) {
+    const auto listing = listings.find(files.worker());
+    if (listing == listings.end() || listing->second.report.dataset_result().forbidden_directories().empty())
+      return false;
+  }
+  return !std::ranges::all_of(parse_fingerprints(files.fingerprints()),
+                              [&](std::uint64_t fingerprint) { return listed_fingerprints.contains(fingerprint); });
+}
+
 void set_shared_content_fingerprints(const pb::ImportRequest& request, const TaskOutcomes& listings,
                                      pb::SourceFiles& files) {
   std::set<std::uint64_t> fingerprints;
@@ -188,7 +200,7 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
   const std::vector<std::uint64_t> content_fingerprints =
       parse_fingerprints(copy.source_files(0).content_fingerprints());
   std::string remaining_path;
-  std::unordered_set<std::uint64_t> listed_source_ids;
+  std::unordered_set<std::uint64_t> listed_fingerprints;
   for (const auto& [worker, outcome] : listings) {
     for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
       const auto entry = source_ids_by_fingerprint.find(compute_file_fingerprint(request, worker, listed));
@@ -198,7 +210,7 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
         return describe_changed_files(worker);
       }
       is_missing_by_source_id.at(entry->second) = false;
-      listed_source_ids.insert(entry->second);
+      listed_fingerprints.insert(entry->first);
       if (remaining_path.empty()) remaining_path = worker + ":" + listed.matched_path();
     }
   }
@@ -208,10 +220,12 @@ std::optional<std::string> compare_source_files(const pb::ImportRequest& request
       (repetition.has_expected_file_count() && repetition.expected_file_count() != is_missing_by_source_id.size()) ||
       (repetition.has_expected_record_count() &&
        repetition.expected_record_count() != copy.header().tally().record_count());
-  if (!has_count || has_other_count || listed_source_ids.size() < is_missing_by_source_id.size())
-    refuse_forbidden_directories(listings);
   const auto missing_count =
       std::ranges::count_if(is_missing_by_source_id, [](const auto& entry) { return entry.second; });
+  const bool may_hide_files = std::ranges::any_of(copy.source_files(), [&](const pb::SourceFiles& files) {
+    return may_have_hidden_file(files, listings, listed_fingerprints);
+  });
+  if (!has_count || has_other_count || missing_count > 0 || may_hide_files) refuse_forbidden_directories(listings);
   if (missing_count == 0 || remaining_path.empty()) return std::nullopt;
   std::string reason = fmt::format("{} of the file_count={} files that were copied into dataset {} are gone",
                                    missing_count, is_missing_by_source_id.size(), copy.header().name());

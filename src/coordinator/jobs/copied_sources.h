@@ -25,7 +25,7 @@ void set_source_files(const pb::ImportRequest& request, const TaskOutcomes& list
 // is current. If only some are, the expected counts of `repetition`, or else of `request`, decide: it is current if it
 // has them. Without any count, this throws RefusedError. The files of a worker without a complete listing, and of a
 // failed or replaced disk, are not gone. Throws InvalidInputError if a worker may not read a directory, unless there is
-// a count and all copied files are listed.
+// a count, no copied file is gone, and that worker lists all of its own.
 std::optional<std::string> compare_source_files(const pb::ImportRequest& request, const pb::ImportRequest& repetition,
                                                 const pb::Manifest& copy, const TaskOutcomes& listings,
                                                 const WorkerMap& workers);

@@ -37,7 +37,11 @@ class ExportJob final : public Job {
     assign_writers(list_writers());
     written_paths_.clear();
     reset_export_task(context_, ledger_, task_);
-    ledger_.set_removed_exports(task_);
+    removed_exports_ = ledger_.list_removed_exports(task_.directory());
+    // The ledger discards backups after the job only if this union is not empty.
+    task_.clear_removed_exports();
+    for (const auto& [worker, exports] : removed_exports_)
+      task_.mutable_removed_exports()->insert(exports.begin(), exports.end());
     run_step(pb::ExportTask::inspect, &ExportJob::prepare_directories);
   }
 
@@ -104,6 +108,8 @@ class ExportJob final : public Job {
     for (const std::string& worker : participants_) {
       pb::DatasetTaskSpec& spec = get_or_add_spec(specs, worker, dataset_->header());
       pb::ExportTask& task = *spec.mutable_export_() = task_;
+      const auto& removed_exports = removed_exports_[worker];
+      *task.mutable_removed_exports() = {removed_exports.begin(), removed_exports.end()};
       if (step == pb::ExportTask::write) {
         add_sections(spec, *task.mutable_sections(), assignment_[worker], context_.get_workers());
       } else if (written_paths_.contains(worker)) {
@@ -204,6 +210,7 @@ class ExportJob final : public Job {
   std::set<std::string> failed_writers_;
   // The rest describes the current attempt. This is what the tasks of all participants have in common.
   pb::ExportTask task_;
+  RemovedExportsByWorker removed_exports_;
   ExportParts inspected_parts_;
   std::vector<std::string> participants_;
   std::map<std::string, std::vector<pb::Section>> assignment_;
