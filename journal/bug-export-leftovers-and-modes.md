@@ -16,3 +16,10 @@ expected failure in `test_open_export_limits.py`.
 | --- | --- | --- |
 | `unexport` exits with 1 for an export that a consumer has deleted or renamed, while its only holder is down | That worker cannot be asked, and exit code 0 would hide an export that does remain | `test_unexport_ignores_an_earlier_export_that_a_consumer_has_deleted` |
 | Under the umask 077, the `chmod` of a worker outside the root's group clears the set-group-ID bit, so the files get the worker's group | The root's group could not enter the directory before either | `test_export_inherits_the_group_of_its_root_under_any_umask` |
+
+The same tester found that a failover made `unexport` exit with 1 for an export that it had inspected before. It now takes the
+inspected exports from the ledger (`test_unexport_remembers_the_export_of_a_down_holder_after_a_failover`).
+
+Also open, without a fix tried: `unexport /PATH --older-than 0s` waits behind any export that waits for input, because the
+path may be its root. Overtaking would leave that export in place. The expected failure is
+`test_unexport_by_age_does_not_wait_for_an_export_into_another_directory`.

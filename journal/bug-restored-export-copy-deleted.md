@@ -47,10 +47,12 @@ An independent tester of these fixes, which is a model, found more faults:
 A stored ctime was rejected, because any earlier `chown` or backup of hard links would keep the export. For an export of
 0.4.1, the ctime alone was rejected, because the rename of a parent directory changes none.
 
-A second such tester found three faults in those fixes:
+A second such tester found faults in those fixes:
 
 | Symptom | State |
 | --- | --- |
+| A restored part was deleted, because each of the three reference workers had an unusable root, and so was not asked | Fixed: the job's end adds holders that have completed their removal. Open if there is none, or after a failover or `cancel` during the removal; a worker with a pending removal cannot tell a restore from its own original. `test_restored_export_stays_although_three_workers_had_an_unusable_root` |
+| After a failover, an `export` that replaces a part with a pending removal is refused by the ctime of its own `_SUCCESS` | Open, no fix tried. `test_export_that_replaces_a_pending_removal_survives_a_failover` |
 | An `export` without `--replace` overwrote a restored part that its worker had kept, while another worker's removal was pending | Fixed: each worker may replace only what its own pending removal lists. `test_export_does_not_replace_a_restored_part_whose_removal_has_ended` |
 | The removal of all exports of a job waits for the reference workers of any one | Open, no fix tried. It needs a removal for each export; without the wait, a restored part is lost. `test_deferred_removal_does_not_wait_for_the_holder_of_another_export` |
 | An `export` is still refused if the pending `unexport` had another spelling, or selected by age | Open, no fix tried. `test_export_replaces_a_part_whose_removal_by_age_is_pending` |

@@ -12,6 +12,7 @@ import pytest
 
 from harness.disk_images import use_disk_images
 from harness.exports import list_export_directories, list_exported_files, read_export, restart_with_roots
+from harness.exports import export_one_file
 from harness.exports import count_started_tasks, read_markers, restart_with_permission_checks, wait_for_tasks
 from harness.program import EXIT_FAILED, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
@@ -267,3 +268,22 @@ def test_unexport_of_an_absolute_root_stays_behind_a_waiting_export(cluster):
     for job_id in ("first", "second"):
         cluster.run("wait", job_id)
     assert list_exported_files([root / "night"]) == []
+
+
+def test_unexport_remembers_the_export_of_a_down_holder_after_a_failover(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    roots = [cluster.list_disks(index)[0] / "export" for index in range(2)]
+    with use_disk_images(cluster, roots) as images:
+        holder_index = export_one_file(cluster, "night")
+        root, image = roots[1 - holder_index], images[1 - holder_index]
+        cluster.kill_workers_and_wait(holder_index)
+        image.freeze()
+        cluster.run("unexport", "night", "--job-id", "removal", "--detach")
+        cluster.wait_for_status("removal", lambda status: status["phase"] == "remove", "it removes")
+        wait_until(lambda: count_started_tasks(cluster, 1 - holder_index, "removal") > 1, "the attempt is committed")
+        cluster.kill("coordinator", 0)
+        image.thaw()
+        # The worker may abandon its task without a leader, so the test completes the removal.
+        shutil.rmtree(root / "night", ignore_errors=True)
+        cluster.start_process("coordinator", 0)
+        cluster.run("wait", "removal")

@@ -20,7 +20,7 @@ from harness.exports import (
     submit_blocked_export,
     wait_for_tasks,
 )
-from harness.program import EXIT_CANCELLED, EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
+from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
 from harness.waiting import wait_until
 
@@ -403,3 +403,25 @@ def test_export_does_not_replace_a_restored_part_whose_removal_has_ended(start_c
     cluster.kill_workers_and_wait(0, 1)
     cluster.run("export", "data", "night", expected_exit_code=EXIT_REFUSED)
     assert read_latest_export(list(backups)) == OLD_RECORDS
+
+
+@pytest.mark.parametrize("node_count", [5, pytest.param(4, marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="only a worker that has completed its removal is asked"))])
+def test_restored_export_stays_although_three_workers_had_an_unusable_root(start_cluster, node_count):
+    cluster = start_cluster(nodes=node_count, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", OLD_RECORDS)
+    cluster.run("export", "data", "night")
+    backups = create_backups(cluster, "night")
+    spare_roots = [cluster.directory / f"spare-{index}" for index in range(node_count)]
+    restart_with_roots(cluster, lambda index: [cluster.list_disks(index)[0] / "export", spare_roots[index]])
+    for root in spare_roots[:3]:
+        root.rmdir()
+    cluster.kill_workers_and_wait(node_count - 1)
+    cluster.run("unexport", "night", "--job-id", "removal", expected_exit_code=EXIT_FAILED)
+    for directory, backup in backups.items():
+        copy_missing_files(backup, directory)
+    mtime_ns = directory.stat().st_mtime_ns
+    cluster.start()
+    wait_until(lambda: not directory.exists() or directory.stat().st_mtime_ns != mtime_ns, "the removal has begun")
+    wait_for_tasks(cluster, node_count - 1, "removal")
+    assert (directory / "_SUCCESS").exists()

@@ -5,12 +5,13 @@ import os
 import shutil
 import subprocess
 import time
+from contextlib import suppress
 
 import pytest
 
 from harness.disk_images import use_disk_images
 from harness.exports import list_export_directories, list_exported_files, restart_with_roots, wait_for_tasks
-from harness.exports import restart_with_permission_checks
+from harness.exports import export_one_file, restart_with_permission_checks
 from harness.mounts import mount_bindfs, requires_fuse
 from harness.program import BINARY, EXIT_FAILED
 from harness.records import make_records
@@ -205,14 +206,6 @@ def test_cancellation_does_not_hide_an_unusable_root_from_an_unexport(start_clus
         assert exit_code != 0
 
 
-def export_one_file(cluster, directory):
-    """Returns the index of the worker that has the file."""
-    cluster.put_bytes("small", RECORDS[:100])
-    cluster.run("export", "small", directory)
-    [path] = list_exported_files(list_export_directories(cluster, directory))
-    return int(path.relative_to(cluster.directory).parts[0].removeprefix("worker-"))
-
-
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="a worker that is down may still have the export")
 def test_unexport_ignores_an_earlier_export_that_a_consumer_has_deleted(start_cluster):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
@@ -264,3 +257,40 @@ def test_export_inherits_the_group_of_its_root_under_any_umask(start_cluster):
     subprocess.run(command, check=True, umask=0o077)
     cluster.run("export", "data", "night")
     assert {path.stat().st_gid for path in root.rglob("*")} == {4321}
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="an absolute directory may be the root of any export")
+def test_unexport_by_age_does_not_wait_for_an_export_into_another_directory(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    root = cluster.directory / "shared"
+    restart_with_roots(cluster, lambda _: [root])
+    cluster.put_bytes("scratch", RECORDS, "--replicas", 1)
+    cluster.run("export", "scratch", "old/night")
+    cluster.kill_workers_and_wait(2)
+    cluster.run("export", "scratch", "other", "--detach")
+    cluster.run("unexport", root / "old", "--older-than", "0s", "--detach")
+    wait_until(lambda: not (root / "old/night/_SUCCESS").exists(), "the removal has begun", 10)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="its own _SUCCESS counts as a restored one")
+def test_export_that_replaces_a_pending_removal_survives_a_failover(start_cluster):
+    """The failover races with the job's commit."""
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS)
+    cluster.run("export", "data", "night")
+    marker = cluster.list_disks(1)[0] / "export/night/_SUCCESS"
+    inode = marker.stat().st_ino
+    cluster.kill_workers_and_wait(1)
+    cluster.run("unexport", "night")
+    cluster.kill_workers_and_wait(0)
+    cluster.start_process("worker", 1)
+    wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker 1 is up")
+    export = cluster.spawn("export", "data", "night")
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline:
+        with suppress(FileNotFoundError):
+            if marker.stat().st_ino != inode:
+                break
+    cluster.kill("coordinator", 0)
+    cluster.start_process("coordinator", 0)
+    export.wait()

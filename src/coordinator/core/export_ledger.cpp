@@ -184,7 +184,7 @@ std::uint64_t ExportLedger::begin_attempt(pb::ExportTask task, const WorkersByEx
       may_have_retired_any(task, task) || std::ranges::any_of(cleanups_, [&](const auto& entry) {
         return may_have_retired_any(entry.second.record.task(), task);
       });
-  Cleanup& cleanup = cleanups_[attempt] = {std::move(record), {}};
+  Cleanup& cleanup = cleanups_[attempt] = {std::move(record), {}, holders};
   pb::ExportTask& revocation = *cleanup.record.mutable_task() = task;
   revocation.set_step(task.mode() == pb::ExportTask::unexport ? pb::ExportTask::remove : pb::ExportTask::revoke);
   revocation.mutable_marker()->set_attempt(attempt + 1);
@@ -219,6 +219,15 @@ void ExportLedger::stage_success(const std::string& job_id, const std::set<std::
   task.set_step(pb::ExportTask::remove);
   task.mutable_marker()->set_attempt(task.marker().attempt() - 1);
   for (const std::string& worker : completed_workers) cleanup.workers.erase(worker);
+  // A reference worker with a pending cleanup cannot be asked, so holders that have completed theirs are added.
+  for (const auto& [export_id, workers] : cleanup.holders) {
+    auto& names = *(*cleanup.record.mutable_reference_workers())[export_id].mutable_names();
+    const auto is_completed = [&](const std::string& name) { return completed_workers.contains(name); };
+    for (const std::string& worker : workers) {
+      if (std::cmp_greater_equal(std::ranges::count_if(names, is_completed), kMaxReferenceWorkerCount)) break;
+      if (is_completed(worker) && std::ranges::count(names, worker) == 0) *names.Add() = worker;
+    }
+  }
   std::set<std::uint64_t> part_ids;
   for (const auto& [worker, part_id] : inspected_parts) {
     if (part_id != 0 && completed_workers.contains(worker)) part_ids.insert(part_id);
@@ -229,6 +238,7 @@ void ExportLedger::stage_success(const std::string& job_id, const std::set<std::
 void ExportLedger::stage_job_end(const std::string& job_id) {
   const auto entry = find_running_job(job_id);
   if (entry == cleanups_.end()) return;
+  entry->second.holders.clear();
   entry->second.record.set_has_job_ended(true);
   entry->second.record.set_leader_revision(term_.leader_revision);
   entry->second.record.set_has_ended_before_registration(membership_.may_catalog_be_outdated());

@@ -41,6 +41,10 @@ class ExportLedger {
   RemovedExportsByWorker list_removed_exports(const std::string& directory) const;
 
   bool has_begun(const std::string& job_id) { return find_running_job(job_id) != cleanups_.end(); }
+  // Requires has_begun(job_id). The task has the inspected exports of all of the job's attempts.
+  const pb::ExportTask& get_cleanup_task(const std::string& job_id) {
+    return find_running_job(job_id)->second.record.task();
+  }
   // Returns the number that an attempt would get now. It is about the Unix time in milliseconds.
   std::uint64_t get_next_attempt() const;
   // Returns the highest number of an attempt that is known to be at least `age_ms` old.
@@ -86,6 +90,8 @@ class ExportLedger {
     // Without workers.
     pb::ExportCleanup record;
     std::map<std::string, Progress> workers;
+    // All candidates for `record.reference_workers`. They are not stored, and are dropped at the job's end.
+    WorkersByExportId holders = {};
   };
 
   std::map<std::uint64_t, Cleanup>::iterator find_running_job(const std::string& job_id);

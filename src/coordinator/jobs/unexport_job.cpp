@@ -146,7 +146,9 @@ class UnexportJob final : public Job {
           fmt::format("workers [{}] are down or have an unusable export root, and remove their files later",
                       fmt::join(workers, ", ")));
     }
-    const std::set<std::string> holders = ledger_.get_holders().list_uninspected_holders(task_, completed_workers_);
+    // After a failover, `task_` lacks the exports whose markers the earlier attempt has removed.
+    const std::set<std::string> holders = ledger_.get_holders().list_uninspected_holders(
+        ledger_.get_cleanup_task(context_.get_job_id()), completed_workers_);
     ledger_.stage_success(context_.get_job_id(), completed_workers_, inspected_parts_);
     require_usable_roots(outcomes);
     // The nightly removal by age must succeed with a machine dead, and its next run finds the export.

@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from harness.program import BINARY
-from harness.records import compute_checksum
+from harness.records import compute_checksum, make_records
 from harness.waiting import wait_until
 
 
@@ -124,3 +124,11 @@ def submit_blocked_export(cluster, job_id, *arguments):
     assert cluster.run_json(*arguments, "--detach")["job_id"] == job_id
     for index, task_count in enumerate(task_counts):
         wait_for_tasks(cluster, index, job_id, task_count + 2)
+
+
+def export_one_file(cluster, directory):
+    """Exports the new dataset `small`, and returns the index of the worker that has the file."""
+    cluster.put_bytes("small", make_records(1))
+    cluster.run("export", "small", directory)
+    [path] = list_exported_files(list_export_directories(cluster, directory))
+    return int(path.relative_to(cluster.directory).parts[0].removeprefix("worker-"))
