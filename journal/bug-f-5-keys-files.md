@@ -33,6 +33,9 @@ sequential IDs of 16 digits, that refuses correct files which 0.4.1 accepts. The
 A quoted key after a blank or a parenthesis, or in typographic quotes, is missed too. No fix was tried, because each wider
 rule so far has refused correct keys. The expected failure is `test_quoted_key_after_a_blank_is_refused`.
 
+Absent keys that resemble a CSV row are refused, which is safer than a miss
+(`test_absent_key_with_an_apostrophe_and_a_comma_is_accepted`).
+
 **Cost.** An absent key that really has such characters, or a blank key, can need `--hex`. An absent number in a text field
 takes up to two more lookups.
 

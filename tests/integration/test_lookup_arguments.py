@@ -167,3 +167,10 @@ def test_key_that_has_lost_digits_is_refused(cluster, key, line):
 def test_quoted_key_after_a_blank_is_refused(card_cluster):
     options = {"stdin_bytes": b" '41110002'", "expected_exit_code": EXIT_INVALID_INPUT}
     card_cluster.run("get", "sorted", "-", "--keys-from", "-", **options)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the line may be a row of a CSV file")
+def test_absent_key_with_an_apostrophe_and_a_comma_is_accepted(cluster):
+    cluster.put_bytes("input", b"DOE,J     01", "--record-size", 12)
+    cluster.run("sort", "input", "sorted", "--key", "0:10", "--key", "10:2")
+    cluster.run("get", "sorted", "-", "--keys-from", "-", stdin_bytes=b"DOE,J\nO'ROE,J\n")

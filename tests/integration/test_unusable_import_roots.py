@@ -189,3 +189,14 @@ def test_rerun_fails_if_an_unreadable_directory_hides_a_mirror(start_cluster):
         assert "Permission denied" in cluster.run(*IMPORT, *options, expected_exit_code=EXIT_INVALID_INPUT).stderr
     finally:
         path.parent.chmod(0o755)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the directory may have new input")
+def test_rerun_ignores_an_unrelated_directory_after_the_input_is_deleted(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1)
+    restart_with_permission_checks(cluster)
+    paths = import_files(cluster, "--expect-files", 3)
+    (paths[0].parents[1] / "private").mkdir(mode=0)
+    for path in paths:
+        path.unlink()
+    cluster.run(*IMPORT, "--expect-files", 3)
