@@ -5,7 +5,9 @@ from pathlib import Path
 
 import pytest
 
+from harness.api_proxy import run_api_proxy
 from harness.disk_images import use_disk_images
+from harness.program import run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
 
 RECORDS = make_records(200_000)
@@ -62,3 +64,22 @@ def test_job_survives_a_worker_that_cannot_create_threads(start_cluster, command
     else:
         cluster.run("generate", "output", "--records", 200_000)
         assert len(cluster.get_bytes("output")) == len(RECORDS)
+
+
+@pytest.mark.parametrize("options", [[], ["--parity"]], ids=["replicas", "parity"])
+def test_put_survives_a_worker_that_cannot_create_threads_after_the_upload(start_cluster, monkeypatch, options):
+    # With a cached stack, pthread_create() needs no address space.
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.pthread.stack_cache_size=0")
+    cluster = start_cluster(nodes=6, disks=2, threads=1, failure_timeout="3s")
+    pid = cluster.get_process("worker", 1)["pid"]
+
+    def limit_worker_before_commit(method, path, forward_request):
+        if path.split("?")[0].endswith("/commit"):
+            resource.prlimit(pid, resource.RLIMIT_AS, (0, 0))
+        return forward_request()
+
+    input_path = cluster.directory / "input.dat"
+    input_path.write_bytes(RECORDS)
+    with run_api_proxy(cluster, limit_worker_before_commit) as client_config:
+        run_pipesort("put", "output", input_path, *options, client_config=client_config)
+    assert_same_records(cluster.get_bytes("output"), RECORDS)

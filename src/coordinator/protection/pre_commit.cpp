@@ -22,6 +22,8 @@ constexpr int kMaxPartitionedAttemptCount = 3;
 constexpr int kRequiredParityTolerance = 1;
 
 constexpr int kMaxFailedRebuildCount = 3;
+// Per holder. The remaining attempts of the RetryBudget are for the replacement of its replicas.
+constexpr int kMaxFailedConfirmationCount = 3;
 
 std::vector<std::uint64_t> list_files_without_replica(const pb::Manifest& manifest) {
   std::vector<std::uint64_t> file_ids;
@@ -31,6 +33,14 @@ std::vector<std::uint64_t> list_files_without_replica(const pb::Manifest& manife
     }
   }
   return file_ids;
+}
+
+pb::Manifest exclude_managed_replicas(pb::Manifest manifest,
+                                      const std::function<bool(const pb::Replica&)>& is_excluded) {
+  for (pb::DataFile* file : storage::list_stored_files(manifest)) {
+    remove_replicas(*file, [&](const pb::Replica& replica) { return !replica.has_imported() && is_excluded(replica); });
+  }
+  return manifest;
 }
 
 // The result does not own `manifest`. A copy would delay the commit of a large sort by tenths of a second.
@@ -84,6 +94,7 @@ void PreCommit::start(pb::Manifest manifest, Callback on_done) {
   inherit_rack_protection(context_.find_replaced_dataset(), context_.get_workers(), header);
   on_done_ = std::move(on_done);
   failed_rebuild_count_ = 0;
+  failed_confirmation_counts_.clear();
   has_repeated_encoding_ = false;
   remove_unusable_replicas();
   remove_unresponsive_replicas();
@@ -193,7 +204,7 @@ void PreCommit::handle_confirmations(const TaskOutcomes& outcomes) {
   if (failure.empty()) failure = check_protection();
   if (failure.empty()) return finish();
   retries_.record_failure(failure);
-  start_attempt();
+  retry_without_failing_holders(outcomes);
 }
 
 bool PreCommit::remove_unusable_replicas() {
@@ -221,13 +232,34 @@ void PreCommit::remove_unresponsive_replicas() {
     return std::ranges::any_of(entry.second.disks, &pb::DiskStatus::is_unresponsive);
   };
   if (std::ranges::none_of(workers, has_such_disk)) return;
-  pb::Manifest manifest = result_.manifest;
-  for (pb::DataFile* file : storage::list_stored_files(manifest)) {
-    remove_replicas(*file, [&](const pb::Replica& replica) {
-      return !replica.has_imported() && workers.at(replica.worker()).disks[replica.disk_index()].is_unresponsive();
-    });
-  }
+  pb::Manifest manifest = exclude_managed_replicas(result_.manifest, [&](const pb::Replica& replica) {
+    return workers.at(replica.worker()).disks[replica.disk_index()].is_unresponsive();
+  });
   if (list_lost_files(manifest, workers).empty()) result_.manifest = std::move(manifest);
+}
+
+// A live holder may have stored its files and still fail every task, as at a limit on its number of threads.
+void PreCommit::retry_without_failing_holders(const TaskOutcomes& outcomes) {
+  std::set<std::string> holders;
+  for (const auto& [worker, outcome] : outcomes) {
+    if (outcome.has_succeeded() || outcome.report.failure().is_loss()) continue;
+    if (++failed_confirmation_counts_[worker] >= kMaxFailedConfirmationCount) holders.insert(worker);
+  }
+  if (holders.empty()) return start_attempt();
+  avoided_workers_.insert(holders.begin(), holders.end());
+  pb::Manifest manifest = exclude_managed_replicas(
+      result_.manifest, [&](const pb::Replica& replica) { return holders.contains(replica.worker()); });
+  if (list_lost_files(manifest, context_.get_workers()).empty()) {
+    result_.manifest = std::move(manifest);
+    return start_attempt();
+  }
+  if (!earlier_isolated_workers_ || std::ranges::includes(*earlier_isolated_workers_, holders)) return start_attempt();
+  result_.lost_file_ids = list_files_without_replica(manifest);
+  result_.loss_description =
+      fmt::format("file_count={} of workers [{}] could not be confirmed: {}", result_.lost_file_ids.size(),
+                  fmt::join(holders, ", "), describe_first_failure(outcomes));
+  result_.isolated_workers = std::move(holders);
+  finish();
 }
 
 bool PreCommit::find_lost_files() {

@@ -21,14 +21,14 @@ struct PreCommitResult {
   std::vector<std::uint64_t> lost_file_ids;
   // Names the first lost file, its holders and the cause.
   std::string loss_description;
-  // The lost files are on these live workers, which could not send them to others.
+  // The lost files are on these live workers, which could not confirm them or send them to others.
   std::set<std::string> isolated_workers;
 };
 
 // The step before every commit. It copies the files that have too few usable replicas. With parity it rebuilds the data
 // files that have none, and encodes the units that have less protection against lost domains and racks than the live
 // workers allow. Then all holders confirm their files, which is the only round trip if nothing is missing. It starts
-// over if a holder is lost or restarts.
+// over if a holder is lost or restarts, and replaces the replicas of a holder whose confirmations keep failing.
 //
 // With too few live failure domains, or workers that cannot reach each other or have no room for parity, it accepts
 // less protection, and records an event. Output that replaces a dataset never has less than that dataset, unless the
@@ -63,6 +63,9 @@ class PreCommit {
   bool remove_unusable_replicas();
   void remove_replica(pb::DataFile& file, const std::string& worker, const std::string& reason);
   void remove_unresponsive_replicas();
+  // Starts the next attempt, without the replicas of holders whose confirmations keep failing if no file is lost by
+  // that. Otherwise, after enable_eviction(), it ends with these holders as the isolated workers.
+  void retry_without_failing_holders(const TaskOutcomes& outcomes);
   // Sets the lost files of the result, and returns whether there are any.
   bool find_lost_files();
   // Ends with all data files that have no replica as lost.
@@ -87,6 +90,8 @@ class PreCommit {
   std::optional<std::set<std::string>> earlier_isolated_workers_;
   // Of the holders, when the current confirmation started.
   std::map<std::string, std::uint64_t> incarnations_;
+  // By holder, without the tasks that were lost.
+  std::map<std::string, int> failed_confirmation_counts_;
   // Why the latest copies are incomplete, or empty.
   std::string copy_failure_;
   // Why some unit has less parity than was asked for, or empty.

@@ -45,12 +45,13 @@ class FakeJobContext final : public JobContext {
     tasks_.erase(tasks_.begin());
     pb::TaskReport report;
     report.set_state(pb::TaskReport::succeeded);
-    if (workers.at(task.worker).is_live) {
+    const bool is_live = workers.at(task.worker).is_live;
+    if (is_live && !failing_workers.contains(task.worker)) {
       execute(task.worker, task.spec, report);
     } else {
       report.set_state(pb::TaskReport::failed);
       report.mutable_failure()->set_cause(pb::TaskFailure::transient);
-      report.mutable_failure()->mutable_error()->set_message("lost");
+      report.mutable_failure()->mutable_error()->set_message(is_live ? "no thread" : "lost");
     }
     ++executed_task_counts[task.spec.kind_case()];
     task.callback(report);
@@ -136,6 +137,8 @@ class FakeJobContext final : public JobContext {
   std::set<ReplicaId> stored_replicas;
   // Workers on which every write fails.
   std::set<std::string> full_workers;
+  // Live workers on which every task fails with a transient cause.
+  std::set<std::string> failing_workers;
   std::function<void(const std::string& worker, const pb::DatasetTaskSpec&, pb::TaskReport&)> answer_task;
   double seconds = 0;
   pb::Manifest dataset;

@@ -87,6 +87,41 @@ TEST_F(PreCommitTest, ReconfirmsHolderThatRestartsWithEmptyDisksAfterItConfirmed
   expect_success(2);
 }
 
+TEST_F(PreCommitTest, ReplacesLiveHolderWhoseConfirmationsKeepFailing) {
+  context_.generate_dataset(kRecordCount, 2);
+  context_.failing_workers = {"w1"};
+  start(2);
+  expect_success(2);
+  EXPECT_FALSE(plan_confirmations(result_.manifest, context_.workers, /*scrub=*/false).contains("w1"));
+}
+
+TEST_F(PreCommitTest, KeepsReplicasOfHolderWhoseConfirmationFailsOnce) {
+  context_.generate_dataset(kRecordCount, 2);
+  context_.failing_workers = {"w0"};
+  start(2);
+  context_.run_next_task();
+  context_.failing_workers.clear();
+  expect_success(2);
+  EXPECT_THAT(context_.executed_task_counts, testing::ElementsAre(testing::Pair(pb::DatasetTaskSpec::kConfirm, 8)));
+}
+
+TEST_F(PreCommitTest, FailsIfTheOnlyHolderOfAFileCannotConfirmIt) {
+  context_.generate_dataset(kRecordCount, 1);
+  context_.failing_workers = {"w1"};
+  start(1);
+  EXPECT_THAT([&] { context_.run_all_tasks(); }, throws_error(ErrorCode::kFailed, "worker w1: no thread"));
+}
+
+TEST_F(PreCommitTest, EvictsTheOnlyHolderOfAFileIfItCannotConfirmIt) {
+  const int file_count = context_.generate_dataset(kRecordCount, 1).partitions(1).files_size();
+  context_.failing_workers = {"w1"};
+  pre_commit_.enable_eviction({}, {});
+  start(1);
+  context_.run_all_tasks();
+  EXPECT_THAT(result_.isolated_workers, testing::ElementsAre("w1"));
+  EXPECT_THAT(result_.lost_file_ids, testing::SizeIs(file_count));
+}
+
 TEST_F(PreCommitTest, AvoidsWorkerWhoseCopiesFail) {
   context_.generate_dataset(kRecordCount, 1);
   context_.full_workers = {"w1"};
