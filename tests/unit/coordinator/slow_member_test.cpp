@@ -2,6 +2,7 @@
 #include "plan/space.h"
 #include "storage/files/manifest_layout.h"
 #include "util/numeric.h"
+#include "util/slowness.h"
 
 namespace pipesort::coordinator::simulation {
 namespace {
@@ -171,6 +172,18 @@ TEST_P(SlowMemberTest, ShortSlowdownHasNoConsequence) {
   cluster_.get_worker(1).load.slow_part.reset();
   expect_success("sort");
   EXPECT_EQ(cluster_.counters["worker_slow"], 0);
+}
+
+TEST_P(SlowMemberTest, LastReportOfADeadWorkerDoesNotMarkIt) {
+  generate_input(2);
+  slow_down_worker(1);
+  submit_sort("sort", 2);
+  cluster_.run_for(kRateWindowSeconds);
+  ASSERT_FALSE(is_marked(1));
+  cluster_.stop_worker(1);
+  cluster_.run_until("the worker is lost or marked",
+                     [&] { return cluster_.counters["member_lost"] > 0 || is_marked(1); });
+  EXPECT_FALSE(is_marked(1));
 }
 
 TEST_P(SlowMemberTest, StalledConnectionOfACongestedMemberEvictsNobody) {

@@ -103,8 +103,11 @@ void SlowMemberDetector::update_suspects(double elapsed_seconds) {
     const auto own_part = parts.workers.find(workers[position]->name);
     const auto uplink = parts.uplinks.find(workers[position]->rack);
     Suspect& suspect = suspects_[indexes[position]];
-    suspect.is_slow_now = own_part != parts.workers.end();
-    if (suspect.is_slow_now) {
+    // The means of a dead worker keep their last values until its failure timeout, while those of the others decay.
+    const double report_seconds = workers[position]->load.get_report_seconds();
+    const bool has_new_report = report_seconds > std::exchange(suspect.report_seconds, report_seconds);
+    suspect.is_slow_now = has_new_report && own_part != parts.workers.end();
+    if (own_part != parts.workers.end()) {
       // The needed rate seems low while the other members only fill their buffers.
       const pb::Slowness previous = std::exchange(suspect.slowness, own_part->second);
       if (previous.part() == suspect.slowness.part() &&

@@ -30,7 +30,10 @@ class SlowMemberDetector {
  private:
   struct Suspect {
     pb::Slowness slowness;
+    // Whether a load report that has arrived since the previous check shows the part as slow.
     bool is_slow_now = false;
+    // WorkerLoad::get_report_seconds() at the previous check.
+    double report_seconds = 0;
     // Grows with the time in which the part is slow, and shrinks with the time in which it is not.
     double slow_seconds = 0;
   };
