@@ -21,7 +21,12 @@ aborts the dataset's open writes.
 
 **Third fix.** A tester of that fix, which is a model, made puts give up their second replicas for a stream of one record, and for
 a job that was refused all the same. A stream no longer adds a margin for a put that has a reservation, and a job asks only if the
-release could end its shortage. That ignores the reservations of other jobs, for which it can wait. The tests are `test_stream_of_one_record_leaves_the_second_replicas` and the one after it.
+release could end its shortage. The tests are `test_stream_of_one_record_leaves_the_second_replicas` and the one after it.
+
+That shortage at first included the reservations of other jobs, so a job that needed both was refused. Ignoring them gave each job
+that only waited for a reservation a shortage of 0, and an independent tester of that change, which is a model, saw a needless release
+and then a failed put. They are now ignored only for a job that does not fit alone
+(`test_job_that_waits_for_a_reservation_leaves_the_second_replicas` and the test before it).
 
 The same tester damaged the first replicas before a release, which then deleted the intact ones. The holder now opens each first
 replica, and reads them for up to 10 s. A file whose check fails keeps both (`test_release_keeps_the_intact_replica`).

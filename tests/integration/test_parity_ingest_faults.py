@@ -169,6 +169,28 @@ def test_job_that_also_needs_the_space_of_a_reservation_gets_the_second_replicas
         stream.wait(expected_exit_code=None)
 
 
+def test_job_that_waits_for_a_reservation_leaves_the_second_replicas(start_cluster):
+    """The job lacks about 140 MB until "other" ends, and nothing afterwards. The second replicas have 20 MB."""
+    cluster = start_cluster(nodes=5, disks=1, failure_timeout="3s")
+    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+        stream = start_stream_put(cluster, "stream", "stream", "--parity")
+        stream.process.stdin.write(RECORDS * 2)
+        wait_until(lambda: sum_available_bytes(cluster) < 475_000_000, "most files are written")
+        request = {"job_id": "other", "put": {"name": "other", "expected_bytes": 300_000_000, "replica_count": 1}}
+        Api(cluster).call("POST", "/v1/jobs", request)
+        cluster.wait_for_status("other", lambda status: status["state"] == "running", "it has its reservation")
+        cluster.run("generate", "later", "--records", 3_000_000, "--replicas", 1, "--job-id", "later", "--detach")
+        cluster.wait_for_status("later", lambda status: "space_wait" in status.get("counters", {}), "it waits")
+        cluster.run("cancel", "other")
+        cluster.run("wait", "later")
+        cluster.run("rm", "later")
+        wait_until(lambda: sum_available_bytes(cluster) > 400_000_000, "the space is free")
+        assert "second_replicas_released" not in cluster.run_json("status", "stream").get("counters", {})
+        cluster.kill_workers_and_wait(1)
+        stream.wait()
+        assert_same_records(cluster.get_bytes("stream"), RECORDS * 2)
+
+
 @pytest.mark.parametrize("fault", [
     "corrupt", "truncate", "delete",
     pytest.param("corrupt_slow_disk", marks=pytest.mark.xfail(

@@ -487,13 +487,15 @@ bool JobRunner::is_dataset_scrubbed(std::uint64_t dataset_id) const {
 
 void JobRunner::reserve_space(const SpaceRequirement& requirement) {
   if (std::exchange(is_resumed_put_, false)) return cluster_.space.restore_reservation(get_job_id(), requirement);
-  fits_alone_ = SpaceLedger(get_workers()).get_space_factor(get_job_id(), requirement) >= 1;
+  const SpaceLedger empty_ledger(get_workers());
+  fits_alone_ = empty_ledger.get_space_factor(get_job_id(), requirement) >= 1;
   exceeds_capacity_ = exceeds_disk_capacity(get_workers(), requirement);
   required_space_ = requirement;
-  // The job can wait for the reservations of others, so they do not count toward its shortage.
+  // The release must admit the job now, or make it fit alone, after which it can wait for the reservations of others.
+  const SpaceLedger& ledger = fits_alone_ ? cluster_.space : empty_ledger;
   const std::shared_ptr<SecondReplicaUsage> usage = cluster_.space.get_second_replica_usage();
   if (!exceeds_capacity_ && cluster_.space.get_space_factor(get_job_id(), requirement) < 1 &&
-      SpaceLedger(get_workers()).get_min_shortage_bytes(get_job_id(), requirement) <= usage->get_max_released_bytes()) {
+      ledger.get_min_shortage_bytes(get_job_id(), requirement) <= usage->get_max_released_bytes()) {
     usage->request_release(get_seconds());
   }
   if (claimed_space_ != nullptr && fits_alone_) claimed_space_->check_space(get_job_id(), requirement);
