@@ -73,7 +73,11 @@ If most workers have missed a revocation, and only they register, every message 
 of the others. That cluster must free space, so the outdated workers delete their files. The other workers keep theirs, which a second
 restore of the snapshot lists again. `test_revoked_token_deletes_no_dataset` has an expected failure for it.
 
-**Cost.** One write at each election. A leader of release 0.4.1 between two of this release looks like a snapshot. One more key in the commit of a success, and one small synced write on each disk after it, in the background.
+An independent tester of the list of leaders, which is a model, upgraded, returned to 0.4.1, and upgraded again. A leader of 0.4.1 adds no
+entry, so its term looks like lost history, and the renewal revokes all tokens (`test_upgrade_after_a_rollback_keeps_the_catalog_id`, an expected
+failure). No fix was built. Ignoring leaders that announced no version would also hide a snapshot that lacks a term of 0.4.1, which can lose data.
+
+**Cost.** One write at each election. One more key in the commit of a success, and one small synced write on each disk after it, in the background.
 The network protocol version is 5. If all workers lose power before that write, and etcd is then restored, that last
 success goes unnoticed. If half of the workers are lost together with the leader, named clients free no space and delete no export
 until one of them returns or is removed. Without any worker, a new leader lists no datasets or jobs for them.

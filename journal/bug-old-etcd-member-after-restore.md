@@ -15,7 +15,15 @@ empty has no old data, and etcd rejects one that has been removed.
 The same tester restored under a new `catalog_prefix`, and started a coordinator with the old one. The workers moved to it at the next
 failover. A worker now stores the prefix of a restored catalog with the earlier catalogs, whose leaders refuse it unless they have that prefix.
 
-**Open.** That coordinator still answers an administrator from the old catalog, and accepts workers that have missed the restore. It learns
+An independent tester of that fix, which is a model, restored twice, added a worker, and started a coordinator once with the first
+restore's prefix. The worker took that unknown catalog for the successor, and the current one refused it permanently. A worker now stores the
+time of each restore, and marks no catalog that was restored later (`test_new_worker_returns_from_an_earlier_restored_catalog`).
+
+**Open.** A current catalog that began empty has no such time, so it still refuses that worker until it is backed up and restored (the
+expected failure of that test). No fix was tried. The times come from the clocks of the restoring hosts. If a restore is dated before the
+previous one, the workers do not mark the previous catalog, and so neither avoid its prefix nor reveal its snapshot by the mark.
+
+The coordinator with the old prefix still answers an administrator from the old catalog, and accepts workers that have missed the restore. It learns
 nothing until a worker connects, and no fix was tried. Marking the old prefix in etcd would let a trial restore stop the live cluster.
 
 **Cost.** A return to the old prefix takes a backup and a restore. One more step in a restore, and `member remove` for a host that is still down. The restore of an etcd snapshot does not

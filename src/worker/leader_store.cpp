@@ -40,9 +40,9 @@ LeaderStore::LeaderStore(DirectoryLister list_directories) : list_directories_(s
       }
       // A disk that has been away may have an outdated list. The longer one omits fewer workers.
       if (leader.worker_names().names_size() > worker_names_.names_size()) worker_names_ = leader.worker_names();
-      merge_leader(leader.catalog_id(), leader.leader_revision(), leader.catalog_version());
+      merge_stored_leader(leader);
       for (const pb::StoredLeader& other : leader.other_leaders()) {
-        merge_leader(other.catalog_id(), other.leader_revision(), other.catalog_version());
+        merge_stored_leader(other);
         if (!other.successor_prefix().empty())
           leaders_.at(other.catalog_id()).set_successor_prefix(other.successor_prefix());
       }
@@ -58,6 +58,11 @@ void LeaderStore::merge_leader(std::uint64_t catalog_id, std::int64_t leader_rev
   leader.set_catalog_id(catalog_id);
   leader.set_leader_revision(std::max(leader.leader_revision(), leader_revision));
   leader.set_catalog_version(std::max(leader.catalog_version(), catalog_version));
+}
+
+void LeaderStore::merge_stored_leader(const pb::StoredLeader& stored) {
+  merge_leader(stored.catalog_id(), stored.leader_revision(), stored.catalog_version());
+  if (stored.restored_unix_ms() != 0) leaders_.at(stored.catalog_id()).set_restored_unix_ms(stored.restored_unix_ms());
 }
 
 void LeaderStore::start_write(const fs::path& directory, std::uint64_t catalog_id) {
@@ -86,9 +91,13 @@ void LeaderStore::set_worker_names(pb::WorkerNames names) {
   for (fs::path& directory : list_directories_()) outdated_directories_.insert(std::move(directory));
 }
 
-void LeaderStore::record_restore(std::uint64_t catalog_id, const std::string& catalog_prefix) {
+void LeaderStore::record_restore(std::uint64_t catalog_id, const std::string& catalog_prefix,
+                                 std::int64_t restored_unix_ms) {
   if (leaders_.contains(catalog_id)) return;
-  for (auto& [other_id, other] : leaders_) other.set_successor_prefix(catalog_prefix);
+  for (auto& [other_id, other] : leaders_) {
+    if (other.restored_unix_ms() <= restored_unix_ms) other.set_successor_prefix(catalog_prefix);
+  }
+  leaders_[catalog_id].set_restored_unix_ms(restored_unix_ms);
 }
 
 bool LeaderStore::accept_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version) {

@@ -30,8 +30,8 @@ class LeaderStore {
   bool accept_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version = 0);
 
   // Call it before accept_leader() for a restored catalog. The first call sets the successor_prefix of all other
-  // catalogs, which reveals a copy of etcd from before the restore.
-  void record_restore(std::uint64_t catalog_id, const std::string& catalog_prefix);
+  // catalogs that were not restored after `restored_unix_ms`, which reveals a copy of etcd from before the restore.
+  void record_restore(std::uint64_t catalog_id, const std::string& catalog_prefix, std::int64_t restored_unix_ms);
 
   const pb::WorkerNames& get_worker_names() const { return worker_names_; }
   // The next calls of accept_leader() store them in the background.
@@ -39,6 +39,7 @@ class LeaderStore {
 
  private:
   void merge_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version);
+  void merge_stored_leader(const pb::StoredLeader& stored);
   void start_write(const std::filesystem::path& directory, std::uint64_t catalog_id);
 
   const DirectoryLister list_directories_;
