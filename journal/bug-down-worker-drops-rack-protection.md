@@ -64,3 +64,16 @@ that `ls` shows. Starting the protection there would also give every dataset tha
 can, parity as large as its data on each later replacement, or a refusal. The header does not tell the two apart.
 
 **Tests.** test_replacement_racks.py, with an expected failure for the open case.
+
+## Racks with unequal free space
+
+**Found by.** An independent tester of the previous fix, which is a model.
+
+**Symptom and cause.** `import --parity --replace` copied everything and then failed if one rack lacked room for its parity. That fix
+had left the decision to the reservation, and an import reserved only its data.
+
+**Fix.** The import reserves the parity too, as `generate` does (`test_load_is_refused_early_if_one_rack_lacks_room_for_its_parity`).
+
+**Open.** No fix was tried for two failures, which keep the old dataset. Each has an expected failure. A `put` with second replicas
+reserves no parity, and so still fails after its upload. A replacement is refused instead of waiting for a rack's reserved space
+if another disk is full, because `check_rack_protection` returns that disk to the plan too.

@@ -1,6 +1,7 @@
 """A dataset that survives the loss of a rack is replaced only by one that does too."""
 
 import pytest
+from harness.api import Api
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 from harness.small_disks import set_free_space, use_small_disks
@@ -336,6 +337,38 @@ def test_load_is_admitted_only_with_room_for_narrow_groups(small_cluster, comman
     set_free_space(small_cluster, 70e6)
     small_cluster.run(*arguments)
     assert survives_rack_loss(small_cluster)
+
+
+@pytest.mark.parametrize("command", ["import", pytest.param("put", marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="a put with second replicas reserves no parity"))])
+def test_load_is_refused_early_if_one_rack_lacks_room_for_its_parity(start_cluster, command):
+    """Each worker gets 20 MB of records, and at least as much parity."""
+    with use_small_disks(start_with_locations(start_cluster, "aaabbb")) as cluster:
+        cluster.put_bytes("history", RECORDS)
+        arguments = [*prepare_replacement(cluster, command, RECORDS * 12), "--parity"]
+        set_free_space(cluster, 44e6, worker_indexes=[3, 4, 5])
+        result = cluster.run(*arguments, "--job-id", "load", expected_exit_code=None)
+        if result.exit_code != 0:
+            assert "encode" not in cluster.run_json("status", "load").get("phases", {})
+            assert result.exit_code == EXIT_REFUSED
+        assert survives_rack_loss(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan gets the full disk with the reserved ones")
+def test_replacement_waits_for_the_space_of_a_rack_beside_a_full_disk(start_cluster):
+    with use_small_disks(start_with_locations(start_cluster, "aaaabbb")) as cluster:
+        cluster.put_bytes("history", RECORDS * 3)
+        arguments = [*prepare_replacement(cluster, "generate", RECORDS * 6), "--replicas", 2]
+        set_free_space(cluster, 90e6, worker_indexes=[4, 5, 6])
+        set_free_space(cluster, 1e5, worker_indexes=[0])
+        request = {"job_id": "other", "put": {"name": "other", "expected_bytes": 245_000_000}}
+        Api(cluster).call("POST", "/v1/jobs", request)
+        cluster.wait_for_status("other", lambda status: status["state"] == "running", "it has its reservation")
+        cluster.run(*arguments, "--job-id", "replacement", "--detach", expected_exit_code=None)
+        cluster.wait_for_status("replacement", lambda status: status["state"] != "queued" or status.get("counters"),
+                                "the admission is decided")
+        cluster.run("cancel", "other")
+        cluster.run("wait", "replacement")
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="the parity of unequal racks exceeds its estimate")

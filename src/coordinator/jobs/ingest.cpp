@@ -66,16 +66,18 @@ void Ingest::start(pb::Manifest manifest, std::vector<ImportSource> sources) {
   header_.set_parity_unit_record_count(
       choose_unit_record_count(header.tally().record_count(), header.record_size(), context_.get_workers()));
   sources_ = std::move(sources);
-  place_within_space([this](const ReplicaPlacement& placement) {
+  SpaceRequirement required_space;
+  place_within_space([&](const ReplicaPlacement& placement) {
     files_ = cut_ingest_files(sources_, header_, placement);
     copies_.resize(files_.size());
     std::vector<IngestFile*> files(files_.size());
     std::iota(files.begin(), files.end(), files_.data());
     place_ingest_files(files, placement, context_.get_workers());
+    required_space = add_rack_parity_space(header_, placement, context_.get_workers(), compute_space());
   });
   if (files_.empty()) return commit();
   // The plan of the parity takes memory in proportion to the input's size, so it must follow this check.
-  context_.reserve_space(compute_space());
+  context_.reserve_space(required_space);
   for (std::size_t index = 0; index < files_.size(); ++index) {
     copies_[index].file_id = context_.generate_id();
     indexes_by_file_id_[copies_[index].file_id] = index;
