@@ -306,6 +306,7 @@ fixes cost a sort, and [contradictions-and-exceptions](contradictions-and-except
 - [A changed imported file on a tmpfs stayed healthy](bug-changed-tmpfs-file-healthy.md)
 - [`put NAME -` hung if its stdin was closed](bug-closed-stdin.md)
 - [Open: a consumer that compares only `attempt` misses a rollback](bug-consumer-misses-rollback.md)
+- [A worker that had died was marked as slow](bug-dead-worker-marked-slow.md)
 - [A deadline did not preempt while its job waited for a name](bug-deadline-behind-writer.md)
 - [A default `put` kept one copy for good](bug-default-replicas-during-outage.md)
 - [A denial after a refused connection exits with 5](bug-denial-after-refused-connection.md)
@@ -350,6 +351,7 @@ fixes cost a sort, and [contradictions-and-exceptions](contradictions-and-except
 - [Two runs of one rollback destroyed the export that they restored](bug-overlapping-rollbacks.md)
 - [The parity of a load on unequal racks exceeds its reservation](bug-parity-of-unequal-racks-exceeds-reservation.md)
 - [A sort behind a queued writer of its input is validated with the default key](bug-pending-input-default-key.md)
+- [A scrub that deadlines kept preempting blocked the automatic repair](bug-preempted-scrub-blocks-repair.md)
 - [One root without search permission failed every export](bug-private-export-root.md)
 - [A put never used a worker again after one failed call](bug-put-ignores-returned-worker.md)
 - [A failover refused a running put while a worker was down](bug-put-refused-after-failover.md)
