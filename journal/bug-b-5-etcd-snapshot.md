@@ -84,3 +84,7 @@ until one of them returns or is removed. Without any worker, a new leader lists 
 
 **Tests.** The three `test_etcd_snapshot_*` tests in test_catalog_integrity.py, which fail on 0.4.1, and
 `test_snapshot_with_outdated_workers.py`.
+
+**Open.** An independent tester of the fixes, which is a model, found this; no fix was tried.
+`record_restore` orders restores by the clocks of their hosts, so a later one with an earlier date replaces no prefix.
+Expected failure: `test_old_prefix_is_refused_after_a_restore_with_a_slower_clock` in test_open_fault_limits.py.

@@ -18,3 +18,7 @@ which protects congested members from eviction, is unchanged.
 
 **Cost.** A slow worker is marked up to one heartbeat interval later, which is a tenth of `failure_timeout`. Two workers
 that become slow together are thus somewhat more likely to leave in separate rounds.
+
+**Open.** An independent tester of the fixes, which is a model, found this; no fix was tried.
+With heartbeats out of phase, each of the two rounds removes only the first of three slow workers, also before this fix.
+Expected failure: `test_sort_leaves_out_three_slow_links` in test_open_fault_limits.py.

@@ -20,3 +20,7 @@ Named datasets now go first. A removed one can still use up space that a later r
 although the file was intact. A bad replica now counts as a need for repair too. `repair` exits with 1 while it stays bad and is held.
 
 **Tests.** test_repair_of_held_generations.py, and `test_open_file_of_a_removed_dataset_outlasts_two_losses_with_a_repair_between` in test_mount_faults.py.
+
+**Open.** An independent tester of the fixes, which is a model, found this; no fix was tried.
+Since a repair rereads the bad replicas of held generations, it fails for one that stays bad, under the dataset's name.
+Expected failure: `test_repair_ignores_a_corrupt_removed_dataset` in test_open_fault_limits.py.

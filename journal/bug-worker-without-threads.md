@@ -37,3 +37,9 @@ imported replica. So does a put with parity of more than 64 GiB, whose check of 
 `PreCommitTest.EvictsTheOnlyHolderOfAFileIfItCannotConfirmIt` are deterministic.
 `test_put_survives_a_worker_that_cannot_create_threads_after_the_upload` failed in 6 of 8 runs without the fix. The limit
 can also end the worker, which jobs already tolerated.
+
+**Open.** An independent tester of the fixes, which is a model, found this; no fix was tried.
+If `send_unit` throws, `~ParitySender` waits for ever for units that `send_units` has counted but never sent. And if a put
+needs every failure domain, its commit copies the files to the failing holder again.
+Expected failure: `test_sort_with_parity_survives_a_brief_thread_limit` and
+`test_put_on_two_workers_survives_a_holder_without_threads` in test_open_fault_limits.py.

@@ -1,0 +1,158 @@
+"""Expected failures for the README's known issues of repairs, restores, slow links and thread limits."""
+
+import json
+import os
+import resource
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from cluster_directory import read_start_ticks
+from harness.api import Api, configure_coordinator
+from harness.api_proxy import run_api_proxy
+from harness.backups import run_catalog_command
+from harness.corruption import flip_byte
+from harness.program import BINARY, run_pipesort
+from harness.records import make_records
+from harness.stored_files import acquire_lease, get_condition, get_node_index, list_locations, set_repair_delay
+from harness.waiting import wait_until
+from test_mount_local import RECORDS, mount_workers  # noqa: F401
+
+
+def prevent_new_threads(cluster, worker_index):
+    """pthread_create() then fails as it does at a limit on the number of tasks."""
+    pid = cluster.get_process("worker", worker_index)["pid"]
+    mapped_bytes = int(Path(f"/proc/{pid}/statm").read_text().split()[0]) * resource.getpagesize()
+    resource.prlimit(pid, resource.RLIMIT_AS, (mapped_bytes, mapped_bytes))
+
+
+def restart_as_unprivileged_user(cluster, worker_index):
+    """Returns a function that sets the worker's RLIMIT_NPROC, which does not apply to root."""
+    user_id = 60000 + os.getpid() % 4000
+    setpriv = ["setpriv", f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups"]
+    cluster.kill_workers_and_wait(worker_index)
+    subprocess.run(["chown", "-R", f"{user_id}:{user_id}", cluster.directory], check=True)
+    entry = cluster.get_process("worker", worker_index)
+    with open(entry["log"], "ab") as log:
+        command = [*setpriv, BINARY, "worker", "--config", entry["config"]]
+        directory = Path(entry["config"]).parent
+        pid = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log, start_new_session=True).pid
+    path = cluster.directory / "cluster.json"
+    table = json.loads(path.read_text())
+    table["processes"][table["processes"].index(entry)].update(pid=pid, start_ticks=read_start_ticks(pid))
+    path.write_text(json.dumps(table))
+    wait_until(lambda: cluster.list_nodes()[f"worker-{worker_index}"]["state"] == "up", "the worker is up")
+
+    def set_thread_limit(count):
+        if cluster.is_running("worker", worker_index):
+            subprocess.run([*setpriv, "prlimit", f"--pid={pid}", f"--nproc={count}:"], check=False)
+
+    return set_thread_limit
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repair also answers for held generations")
+def test_repair_ignores_a_corrupt_removed_dataset(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1)
+    cluster.put_bytes("data", RECORDS, "--replicas", 1)
+    location = list_locations(cluster)[0][0]
+    acquire_lease(cluster)
+    flip_byte(location["path"], 7)
+    cluster.run("get", "data", "-", expected_exit_code=1)
+    wait_until(lambda: get_condition(cluster)[0] == "unavailable", "the bad block is known")
+    cluster.run("rm", "data")
+    cluster.run("repair")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the latest copy owns a partition even if it is down")
+def test_partition_of_a_draining_worker_stays_on_a_live_worker(start_cluster, mount_workers):  # noqa: F811
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    set_repair_delay(cluster, "1h")
+    cluster.put_bytes("input", RECORDS)
+    cluster.run("sort", "input", "data", "--parity")
+    cluster.run("nodes", "drain", "worker-1")
+    cluster.run("repair", expected_exit_code=None)
+    first_index = get_node_index(list_locations(cluster)[1][-1])
+    cluster.kill_workers_and_wait(first_index)
+    cluster.run("repair", expected_exit_code=None)
+    cluster.start()
+    second_index = 2 - first_index
+    cluster.kill_workers_and_wait(second_index)
+    cluster.run("repair", expected_exit_code=None)
+    assert "part-0000001.dat" not in os.listdir(mount_workers(cluster, 3)[second_index] / ".local/data")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="restores are ordered by the clocks of their hosts")
+def test_old_prefix_is_refused_after_a_restore_with_a_slower_clock(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS)
+    for name, offset in (("first", "+1h"), ("second", "+0h")):
+        run_catalog_command(cluster, "backup", tmp_path / name)
+        cluster.kill("coordinator", 0)
+        configure_coordinator(cluster, catalog_prefix=f"/{name}/")
+        with monkeypatch.context() as context:
+            context.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
+            context.setenv("FAKETIME", offset)
+            context.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+            run_catalog_command(cluster, "restore", tmp_path / name)
+        cluster.start()
+    cluster.kill("coordinator", 0)
+    configure_coordinator(cluster, catalog_prefix="/first/")
+    cluster.start_process("coordinator", 0)
+    wait_until(lambda: Api(cluster).get_role() == "leader", "the coordinator leads")
+    # A refused registration changes no state for which the test could wait.
+    time.sleep(15)
+    assert [node["state"] for node in cluster.list_nodes().values()] == ["down", "down"]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each of the two rounds may remove only one slow worker")
+def test_sort_leaves_out_three_slow_links(start_cluster):
+    rates = {"disk_bandwidth": "4MB/s", "link_bandwidth": "20MB/s"}
+    cluster = start_cluster(nodes=12, disks=1, threads=1, memory="64MiB", **rates)
+    cluster.run("generate", "input", "--records", 1_200_000, "--replicas", 4)
+    # Workers that start together send their heartbeats together. These pauses spread them over the interval of 1 s.
+    for index in (1, 5, 9):
+        cluster.pause("worker", index)
+    time.sleep(1.2)
+    for index in (1, 5, 9):
+        cluster.resume("worker", index)
+        time.sleep(1 / 3)
+    for index in (1, 5, 9):
+        cluster.throttle_link(index, "150kB/s")
+    cluster.run("sort", "input", "output", "--replicas", 2, "--job-id", "sort", "--detach")
+    cluster.wait_for_status("sort", lambda status: status["state"] == "succeeded", "the sort has succeeded")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the parity sender waits for unsent units")
+def test_sort_with_parity_survives_a_brief_thread_limit(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, threads=1, failure_timeout="3s", disk_bandwidth="20MB/s")
+    set_thread_limit = restart_as_unprivileged_user(cluster, 1)
+    cluster.put_bytes("input", make_records(200_000))
+    cluster.throttle_workers("3MB/s")
+    cluster.run("sort", "input", "data", "--parity", "--job-id", "sort", "--detach")
+    log_path = cluster.directory / "worker-1" / "worker.log"
+    deadline = time.monotonic() + 60
+    while "merge_started" not in log_path.read_text() and time.monotonic() < deadline:
+        time.sleep(0.002)
+    set_thread_limit(1)
+    time.sleep(2)
+    set_thread_limit(4000)
+    try:
+        cluster.wait_for_status("sort", lambda status: status["state"] == "succeeded", "the sort has succeeded")
+    finally:
+        if cluster.is_running("worker", 1):
+            cluster.kill("worker", 1)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the failing holder is the only target")
+def test_put_on_two_workers_survives_a_holder_without_threads(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1, threads=1, failure_timeout="3s")
+    (tmp_path / "input").write_bytes(make_records(200_000))
+
+    def limit_worker(method, path, forward_request):
+        if path.split("?")[0].endswith("/commit") and cluster.is_running("worker", 1):
+            prevent_new_threads(cluster, 1)
+        return forward_request()
+
+    with run_api_proxy(cluster, limit_worker) as client_config:
+        run_pipesort("put", "data", tmp_path / "input", client_config=client_config)
