@@ -25,16 +25,19 @@ A number that a spreadsheet had respelled still counted as an absent text key. S
 is a number that has records with leading zeros up to the field's length, or without its commas and `.0`. Digits that were
 rounded away, and leading zeros of a key that does not fill its field, look like any absent key.
 
-**Open.** Those two still match nothing, with exit code 0. `4111111111111110` is both a rounded key and a valid absent one,
-so no rule is right for both. Refusing it if a record shares its first 15 digits was rejected without a trial: among
-sequential IDs of 16 digits, that refuses correct files which 0.4.1 accepts. The expected failure is
-`test_key_that_has_lost_digits_is_refused`.
+A quoted key after a blank or a parenthesis, or in typographic quotes, was missed too. It is now refused if it has records
+without a pair of quotes. One quote is no evidence, because a name can end with an apostrophe.
 
-A quoted key after a blank or a parenthesis, or in typographic quotes, is missed too. No fix was tried, because each wider
-rule so far has refused correct keys. The expected failure is `test_quoted_key_after_a_blank_is_refused`.
+No list of spellings is complete, so the command also prints how many keys match nothing, and the line of the first.
 
-Absent keys that resemble a CSV row are refused, which is safer than a miss
-(`test_absent_key_with_an_apostrophe_and_a_comma_is_accepted`).
+**Open.** A rounded key, and one that has lost leading zeros without filling its field, get only that warning. Refusing them
+was tried, by looking up each other last digit and each number of leading zeros. That passed the expected failure
+`test_key_that_has_lost_digits_is_refused`, but refused two correct files that 0.4.1 accepts: an absent ID among sequential
+ones of 16 digits, and the absent code `101` beside `0101` (`test_absent_key_that_resembles_a_damaged_one_is_accepted`).
+The same file and dataset can be either case, so no rule is right for both.
+
+An absent key that resembles a CSV row is refused if it has unusual characters, which is safer than a miss. An apostrophe
+within a word is now accepted. The rest is an expected failure in `test_absent_name_with_a_comma_is_accepted`.
 
 **Cost.** An absent key that really has such characters, or a blank key, can need `--hex`. An absent number in a text field
 takes up to two more lookups.

@@ -17,6 +17,14 @@ namespace pipesort::client {
 
 class ApiClient;
 
+// The distinct lines of a file of keys that match no record.
+struct UnmatchedKeys {
+  std::size_t unmatched_count = 0;
+  std::size_t key_count = 0;
+  // Counted from 1.
+  std::size_t first_line_number = 0;
+};
+
 struct DownloadOptions {
   std::string name;
   // "-" for standard output. A regular file appears atomically, by rename.
@@ -27,6 +35,8 @@ struct DownloadOptions {
   std::optional<std::string> key_lines;
   // If set, it is called on one thread at a time.
   std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)> on_progress;
+  // If set, it is called once if any of `key_lines` matches no record.
+  std::function<void(const UnmatchedKeys& keys)> on_unmatched_keys;
 };
 
 // Reads one generation of a dataset from the workers under a read lease, and returns the count and checksum of what it

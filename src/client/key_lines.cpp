@@ -128,14 +128,15 @@ std::optional<std::string_view> find_stray_characters(std::string_view line, int
 std::vector<std::string> list_first_values(std::string_view line, int field_count) {
   constexpr std::string_view kSeparators = "\t,;";
   const auto is_alphanumeric = [](char character) { return std::isalnum(character, std::locale::classic()); };
-  const auto is_plain = [&](char character) {
-    return is_alphanumeric(character) || character == ' ' || character == '-' ||
-           kSeparators.find(character) != std::string_view::npos;
-  };
   const std::string_view text = line.substr(line.starts_with('\'') ? 1 : 0);
-  if (std::ranges::count(line, '\t') >= field_count || text.empty() || !is_alphanumeric(text.front()) ||
-      !std::ranges::all_of(text, is_plain)) {
-    return {};
+  if (std::ranges::count(line, '\t') >= field_count || text.empty() || !is_alphanumeric(text.front())) return {};
+  for (std::size_t offset = 1; offset < text.size(); ++offset) {
+    const char character = text[offset];
+    const bool is_inner_apostrophe = character == '\'' && offset + 1 < text.size() &&
+                                     is_alphanumeric(text[offset - 1]) && is_alphanumeric(text[offset + 1]);
+    const bool is_plain = is_alphanumeric(character) || character == ' ' || character == '-' ||
+                          kSeparators.find(character) != std::string_view::npos;
+    if (!is_plain && !is_inner_apostrophe) return {};
   }
   std::set<std::string> values;
   for (std::size_t start = 0; start < text.size();) {
@@ -156,6 +157,22 @@ std::vector<std::string> split_key_values(std::string_view line, std::size_t fie
     line.remove_prefix(values.back().size() + 1);
   }
   values.emplace_back(line);
+  return values;
+}
+
+std::vector<std::string> remove_enclosing_quotes(std::vector<std::string> values) {
+  // The last five are those of Windows-1252.
+  constexpr auto kQuotes =
+      std::to_array<std::string_view>({"\"", "'", "`", "\u2018", "\u2019", "\u201A", "\u201C", "\u201D", "\u201E",
+                                       "\u00AB", "\u00BB", "\x84", "\x91", "\x92", "\x93", "\x94"});
+  for (std::string& value : values) {
+    const std::string_view text = trim_characters(value, " ()[],;");
+    const auto opening = std::ranges::find_if(kQuotes, [&](std::string_view quote) { return text.starts_with(quote); });
+    if (opening == kQuotes.end()) continue;
+    const std::string_view rest = text.substr(opening->size());
+    const auto closing = std::ranges::find_if(kQuotes, [&](std::string_view quote) { return rest.ends_with(quote); });
+    if (closing != kQuotes.end()) value = std::string(rest.substr(0, rest.size() - closing->size()));
+  }
   return values;
 }
 

@@ -24,11 +24,16 @@ std::vector<KeyLine> split_key_lines(std::string_view bytes);
 std::optional<std::string_view> find_stray_characters(std::string_view line, int field_count);
 
 // For a line with stray characters, returns each value that its first key field can have without them. Returns none
-// unless the line has only ASCII letters, digits, blanks, hyphens, column separators and one leading apostrophe.
+// unless the line has only ASCII letters, digits, blanks, hyphens, column separators, and apostrophes at its start
+// or within a word.
 std::vector<std::string> list_first_values(std::string_view line, int field_count);
 
 // Returns the values of `line` for the first key fields. A tab in the last key field is part of its value.
 std::vector<std::string> split_key_values(std::string_view line, std::size_t field_count);
+
+// Removes a pair of ASCII or typographic quotes from each value that has only blanks, brackets, commas and semicolons
+// outside them.
+std::vector<std::string> remove_enclosing_quotes(std::vector<std::string> values);
 
 // Returns whether the value of a text field looks like 4.1E+07, whose digits a spreadsheet has dropped.
 bool has_scientific_notation(const std::vector<std::string>& values, std::span<const record::KeyField> fields);

@@ -1,6 +1,7 @@
 #include "client/record_selection.h"
 
 #include <algorithm>
+#include <set>
 
 #include "client/key_lines.h"
 #include "util/concurrency/parallel.h"
@@ -64,6 +65,10 @@ void check_unmatched_line(const KeyLine& line, const std::vector<record::KeyFiel
       refuse_unmatched_line(line, *description);
     }
   }
+  if (const auto unquoted_values = remove_enclosing_quotes(values);
+      unquoted_values != values && has_records(unquoted_values)) {
+    refuse_unmatched_line(line, "quotation marks");
+  }
   if (has_scientific_notation(values, fields)) refuse_unmatched_line(line, "a number in scientific notation");
   if (std::ranges::any_of(list_original_spellings(values, fields), has_records)) {
     refuse_unmatched_line(line,
@@ -115,6 +120,7 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const Dow
   KeySearch search(manifest, fetch_records);
   std::vector<FoundRecords> selection;
   std::size_t held_bytes = 0;
+  std::set<std::size_t> unmatched_line_numbers;
   Mutex mutex;
   const auto search_range = [&](const KeyRange& range, bool is_probe, const std::stop_token& thread_stop) {
     bool has_records = false;
@@ -139,6 +145,10 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const Dow
     const bool has_records = search_range(ranges[index], /*is_probe=*/false, thread_stop);
     if (lines.empty()) return;
     if (has_records) return check_matched_line(lines[index]);
+    {
+      const MutexLock lock(mutex);
+      unmatched_line_numbers.insert(lines[index].number);
+    }
     if (options.query.is_hex) return;
     check_unmatched_line(lines[index], fields, [&](const std::vector<std::string>& values) {
       const std::optional<KeyRange> range = try_resolve_range(manifest.header(), values);
@@ -147,6 +157,11 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const Dow
   };
   run_in_parallel(thread_count * distance, thread_count, search_position, stop);
   if (selection.empty()) check_unmatched_file(lines, manifest.header().key_size());
+  if (!unmatched_line_numbers.empty() && options.on_unmatched_keys) {
+    options.on_unmatched_keys({.unmatched_count = unmatched_line_numbers.size(),
+                               .key_count = lines.size(),
+                               .first_line_number = *unmatched_line_numbers.begin()});
+  }
   sort_and_remove_nested(selection);
   return selection;
 }

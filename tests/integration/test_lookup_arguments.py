@@ -1,5 +1,6 @@
 """A lookup returns the records that its user has asked for, however the keys were saved."""
 
+import itertools
 import os
 import socket
 import struct
@@ -163,14 +164,46 @@ def test_key_that_has_lost_digits_is_refused(cluster, key, line):
     cluster.run("get", "sorted", "-", "--keys-from", "-", stdin_bytes=line, expected_exit_code=EXIT_INVALID_INPUT)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only quotes at the start of a line are recognized")
-def test_quoted_key_after_a_blank_is_refused(card_cluster):
-    options = {"stdin_bytes": b" '41110002'", "expected_exit_code": EXIT_INVALID_INPUT}
-    card_cluster.run("get", "sorted", "-", "--keys-from", "-", **options)
+def test_unmatched_keys_are_reported_by_count_and_first_line(cluster):
+    create_sorted_dataset(cluster, [f"{key:20}".encode() for key in ("001234", "4111111111111111", "77")], "0:20")
+
+    def look_up(keys, *options):
+        return cluster.run("get", "sorted", "-", "--quiet", "--keys-from", "-", *options, stdin_bytes=keys)
+
+    result = look_up(b"77\n\n4111111111111110\n1234\n1234\n")
+    assert result.stdout == b"77".ljust(20)
+    assert result.stderr == "pipesort: warning: --keys-from: no record matches 2 of 3 keys, the first in line 3\n"
+    assert "1 of 1 keys, the first in line 1" in look_up(40 * b"0", "--hex").stderr
+    assert look_up(b"77\n001234\n").stderr == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the line may be a row of a CSV file")
-def test_absent_key_with_an_apostrophe_and_a_comma_is_accepted(cluster):
-    cluster.put_bytes("input", b"DOE,J     01", "--record-size", 12)
+@pytest.mark.parametrize("keys, absent_key", [
+    ([str(10**15 + number) for number in range(1, 20)], str(10**15)),
+    (["01", "0101", "10", "1001"], "101"),
+], ids=["sequential-ids", "hierarchical-codes"])
+def test_absent_key_that_resembles_a_damaged_one_is_accepted(cluster, keys, absent_key):
+    create_sorted_dataset(cluster, [f"{key:34}".encode() for key in keys], "0:34")
+    result = cluster.run("get", "sorted", "-", "--keys-from", "-", stdin_bytes=f"{keys[0]}\n{absent_key}\n".encode())
+    assert result.stdout == f"{keys[0]:34}".encode()
+
+
+def test_key_in_any_quotes_is_refused_if_it_has_records_without_them(card_cluster):
+    forms = [" '{}'", ' "{}" ', "('{}')", '["{}"]', "`{}`", "\u2018{}\u2019", "\u201c{}\u201d", "\u201e{}\u201c"]
+    arguments = ["get", "sorted", "-", "--keys-from", "-"]
+    for form, encoding in itertools.product(forms, ("utf-8", "cp1252")):
+        keys = ("41110001\n" + form.format("41110002")).encode(encoding)
+        error = card_cluster.run(*arguments, stdin_bytes=keys, expected_exit_code=EXIT_INVALID_INPUT).stderr
+        assert "line 2 matches no record, and has quotation marks" in error
+    absent_keys = "".join(form.format("absent") + "\n" for form in forms) + "41110001'\n\u2019\n('')\n"
+    assert card_cluster.run(*arguments, stdin_bytes=(KEYS + absent_keys).encode()).stdout == EXPECTED
+
+
+@pytest.mark.parametrize("name", ["O'ROE,J", pytest.param("M\u00dcLLER,J", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the line may be a row of a CSV file"))])
+def test_absent_name_with_a_comma_is_accepted(cluster, name):
+    cluster.put_bytes("input", b"DOE,J     01O'BRIEN   01", "--record-size", 12)
     cluster.run("sort", "input", "sorted", "--key", "0:10", "--key", "10:2")
-    cluster.run("get", "sorted", "-", "--keys-from", "-", stdin_bytes=b"DOE,J\nO'ROE,J\n")
+    arguments = ["get", "sorted", "-", "--keys-from", "-"]
+    for line in (b"O'BRIEN,01", b"'O'BRIEN", b"N'DOE,J',"):
+        cluster.run(*arguments, stdin_bytes=b"DOE,J\n" + line, expected_exit_code=EXIT_INVALID_INPUT)
+    assert cluster.run(*arguments, stdin_bytes=f"DOE,J\n{name}\n".encode()).stdout == b"DOE,J     01"

@@ -1,3 +1,4 @@
+#include <iostream>
 #include <limits>
 
 #include "cli/commands/commands.h"
@@ -24,11 +25,18 @@ record::Tally download_with_progress(Context& context, client::DownloadOptions o
   return client::download_dataset(context.get_api(), context.get_transport(), options, context.get_stop_token());
 }
 
-void run_get(Context& context, const client::DownloadOptions& options) {
+void run_get(Context& context, client::DownloadOptions options) {
   const bool uses_stdout = io::is_standard_output(options.output_path);
   if (uses_stdout && context.is_json())
     throw InvalidInputError("--json and FILE={} both need stdout", options.output_path);
+  std::optional<client::UnmatchedKeys> unmatched_keys;
+  options.on_unmatched_keys = [&](const client::UnmatchedKeys& keys) { unmatched_keys = keys; };
   const record::Tally tally = download_with_progress(context, options);
+  if (unmatched_keys) {
+    std::cerr << fmt::format("pipesort: warning: --keys-from: no record matches {} of {} keys, the first in line {}\n",
+                             unmatched_keys->unmatched_count, unmatched_keys->key_count,
+                             unmatched_keys->first_line_number);
+  }
   if (uses_stdout) return;
   context.print_committed_result(
       format_json(Json{{"record_count", tally.record_count}, {"checksum", tally.format_checksum()}}),
