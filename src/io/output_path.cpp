@@ -39,7 +39,7 @@ FileDescriptor duplicate_inherited_descriptor(int descriptor, const std::filesys
   if (!is_inherited(descriptor)) {
     throw InvalidInputError("output {} is not an open descriptor", path.string());
   }
-  return FileDescriptor(::dup(descriptor));
+  return FileDescriptor(get_file_system().fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
 }
 
 }  // namespace
@@ -52,6 +52,13 @@ std::optional<int> find_input_descriptor(const std::filesystem::path& path) {
   if (path == "-") return STDIN_FILENO;
   const std::optional<int> descriptor = path.empty() ? std::nullopt : find_own_descriptor(follow_links(path));
   return descriptor && (*descriptor == STDIN_FILENO || is_inherited(*descriptor)) ? descriptor : std::nullopt;
+}
+
+void reject_internal_descriptor(const std::filesystem::path& path) {
+  const std::optional<int> descriptor = find_own_descriptor(follow_links(path));
+  if (descriptor && !is_inherited(*descriptor)) {
+    throw InvalidInputError("input {} is not an open descriptor", path.string());
+  }
 }
 
 bool is_standard_input(const std::filesystem::path& path) { return find_input_descriptor(path) == STDIN_FILENO; }

@@ -25,6 +25,9 @@ OutputTarget resolve_output(const std::filesystem::path& path);
 // Returns the inherited descriptor that the input `path` names, as "-", /dev/stdin and /dev/fd/3 do.
 std::optional<int> find_input_descriptor(const std::filesystem::path& path);
 
+// Throws InvalidInputError if the input `path` names a descriptor that this process has not inherited.
+void reject_internal_descriptor(const std::filesystem::path& path);
+
 // Returns whether `path` is "-", or leads to descriptor 0, as /dev/stdin does. Opening it would lose the file offset.
 bool is_standard_input(const std::filesystem::path& path);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/output_path.h"
 #include "util/numeric.h"
 
 namespace pipesort::record {
@@ -29,6 +30,7 @@ struct stat VisitedPaths::visit_path(const std::string& path) {
                   : file_system.stat(path, status) != 0 || file_system.access(path, R_OK) != 0) {
     throw InvalidInputError("cannot read input {}: {}", path, describe_errno());
   }
+  if (path != "-") io::reject_internal_descriptor(path);
   const auto [entry, is_new] = paths_by_inode_.try_emplace({status.st_dev, status.st_ino}, path);
   if (!is_new) {
     throw InvalidInputError("input {} and input {} are the same file, inode={}, which would be read twice",

@@ -3,6 +3,7 @@
 import os
 
 import pytest
+from harness.program import EXIT_INVALID_INPUT
 from harness.records import assert_same_records, make_records, sort_records
 
 RECORDS = make_records(30)
@@ -22,3 +23,13 @@ def test_fifo_ends_although_its_writer_has_left_before_the_start(start_cluster, 
         assert_same_records(cluster.get_bytes("input"), RECORDS)
     else:
         assert_same_records(result.stdout, sort_records(RECORDS))
+
+
+@pytest.mark.parametrize("arguments", [["sort-file", "{}", "-"], ["put", "other", "{}"], ["get", "input", "{}"]])
+def test_closed_descriptor_is_refused_although_the_client_reuses_its_number(cluster, tmp_path, arguments):
+    cluster.put_bytes("input", RECORDS)
+    for descriptor in range(3, 20):
+        path = f"/dev/fd/{descriptor}"
+        with (tmp_path / "stdout").open("wb") as stdout:
+            invocation = cluster.spawn(*[argument.format(path) for argument in arguments], stdout=stdout)
+            assert path in invocation.wait(expected_exit_code=EXIT_INVALID_INPUT).stderr

@@ -116,6 +116,20 @@ def test_unreadable_parent_of_a_link_target_fails_an_import_and_its_rerun(start_
     assert [result.exit_code for result in results] == [EXIT_INVALID_INPUT] * 2
 
 
+def test_cycle_of_links_through_an_unreadable_directory_matches_nothing(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    restart_with_permission_checks(cluster)
+    cluster.write_import_file(0, 0, "part", RECORDS)
+    private_directory = cluster.directory / "private"
+    private_directory.mkdir(mode=0)
+    (cluster.directory / "parent").symlink_to("private/..")
+    (cluster.directory / "cycle").symlink_to("parent/cycle")
+    result = cluster.run("import", "raw", "--glob", cluster.directory / "cycle/part", expected_exit_code=None)
+    private_directory.rmdir()
+    assert result.exit_code == EXIT_INVALID_INPUT, result.stderr
+    cluster.run("import", "raw", "--glob", "part")
+
+
 def test_mount_point_without_permissions_does_not_fail_a_rerun(start_cluster):
     cluster = start_cluster(nodes=3, disks=1)
     restart_with_roots(cluster, lambda index: [cluster.directory / f"root-{index}"])

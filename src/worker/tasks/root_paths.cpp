@@ -61,30 +61,40 @@ bool leads_to_root(const fs::path& path, const PathList& roots) {
   return std::ranges::any_of(roots, [&](const fs::path& root) { return storage::is_within_directory(root, path); });
 }
 
-std::string resolve_path_prefix(const fs::path& prefix, const PathList& roots);
+// Resolves the symbolic links of one path on its way to a root. It does not access a root, which may hang.
+class OutsidePathResolver {
+ public:
+  explicit OutsidePathResolver(const PathList& roots) : roots_(roots) {}
 
-// Resolves the symbolic links of a path on its way to a root. It does not access a root, which may hang.
-// NOLINTNEXTLINE(misc-no-recursion): a cycle of links fails with ELOOP.
-fs::path resolve_outside_path(const fs::path& path, const PathList& roots) {
-  if (leads_to_root(path, roots)) return path;
-  if (std::optional<fs::path> resolved = io::get_file_system().weakly_canonical(path)) return *std::move(resolved);
-  // A link may lead below an unreadable directory of a root, which the walk has to report.
-  const std::optional<fs::path> target = errno == EACCES ? io::get_file_system().readlink(path) : std::nullopt;
-  if (!target) return path;
-  return fs::path(resolve_path_prefix(path.parent_path() / *target / "", roots)).lexically_normal().parent_path();
-}
-
-// Resolves the symbolic links of an absolute prefix up to the root that it enters. A client can create those below it.
-// NOLINTNEXTLINE(misc-no-recursion): see resolve_outside_path().
-std::string resolve_path_prefix(const fs::path& prefix, const PathList& roots) {
-  fs::path path;
-  for (const fs::path& component : prefix.parent_path()) {
-    const bool is_in_root = find_containing_root(path, roots) != nullptr;
-    path /= component;
-    if (!is_in_root) path = resolve_outside_path(path, roots);
+  // NOLINTNEXTLINE(misc-no-recursion): the depth is bounded by kMaxLinkCount.
+  fs::path resolve_path(const fs::path& path) {
+    if (leads_to_root(path, roots_)) return path;
+    if (std::optional<fs::path> resolved = io::get_file_system().weakly_canonical(path)) return *std::move(resolved);
+    // A link may lead below an unreadable directory of a root, which the walk has to report.
+    const std::optional<fs::path> target = errno == EACCES ? io::get_file_system().readlink(path) : std::nullopt;
+    if (!target || ++link_count_ > kMaxLinkCount) return path;
+    return fs::path(resolve_prefix(path.parent_path() / *target / "")).lexically_normal().parent_path();
   }
-  return path / prefix.filename();
-}
+
+  // Resolves the links of an absolute prefix up to the root that it enters. A client can create those below it.
+  // NOLINTNEXTLINE(misc-no-recursion): see resolve_path().
+  std::string resolve_prefix(const fs::path& prefix) {
+    fs::path path;
+    for (const fs::path& component : prefix.parent_path()) {
+      const bool is_in_root = find_containing_root(path, roots_) != nullptr;
+      path /= component;
+      if (!is_in_root) path = resolve_path(path);
+    }
+    return path / prefix.filename();
+  }
+
+ private:
+  // The kernel's limit. It reports EACCES instead of ELOOP for a cycle through an unreadable directory.
+  static constexpr int kMaxLinkCount = 40;
+
+  const PathList& roots_;
+  int link_count_ = 0;
+};
 
 bool starts_with_root(Components pattern, Components root) {
   return pattern.size() >= root.size() && std::ranges::equal(pattern.first(root.size()), root, is_match);
@@ -316,7 +326,7 @@ void walk_linked_roots(GlobWalker& walker, Components pattern, const PathList& r
   for (std::size_t index = 0; index < pattern.size(); ++index) {
     std::set<std::string> next_paths;
     const auto add_path = [&](const fs::path& path) {
-      const fs::path resolved = resolve_outside_path(path, roots);
+      const fs::path resolved = OutsidePathResolver(roots).resolve_path(path);
       const bool is_outside = find_containing_root(resolved, roots) == nullptr && !leads_to_root(resolved, roots);
       if (is_outside && io::probe_file_type(resolved) == S_IFREG) return;
       next_paths.insert(resolved);
@@ -373,7 +383,8 @@ bool is_below_roots(const fs::path& path, const PathList& roots) {
 
 void require_path_prefix(const fs::path& resolved_path, const PathList& roots, const PathPrefixes& prefixes) {
   const auto is_prefix = [&](const std::string& prefix) {
-    if (prefix.starts_with('/')) return resolved_path.native().starts_with(resolve_path_prefix(prefix, roots));
+    if (prefix.starts_with('/'))
+      return resolved_path.native().starts_with(OutsidePathResolver(roots).resolve_prefix(prefix));
     return std::ranges::any_of(
         roots, [&](const fs::path& root) { return resolved_path.native().starts_with((root / prefix).native()); });
   };
