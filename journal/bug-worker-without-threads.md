@@ -38,8 +38,45 @@ imported replica. So does a put with parity of more than 64 GiB, whose check of 
 `test_put_survives_a_worker_that_cannot_create_threads_after_the_upload` failed in 6 of 8 runs without the fix. The limit
 can also end the worker, which jobs already tolerated.
 
-**Open.** An independent tester of the fixes, which is a model, found this; no fix was tried.
-If `send_unit` throws, `~ParitySender` waits for ever for units that `send_units` has counted but never sent. And if a put
-needs every failure domain, its commit copies the files to the failing holder again.
-Expected failure: `test_sort_with_parity_survives_a_brief_thread_limit` and
-`test_put_on_two_workers_survives_a_holder_without_threads` in test_open_fault_limits.py.
+## A brief limit hung the worker until its restart
+
+**Found by.** An independent tester of the fixes, which is a model. The review of all thread creations found the other rows.
+
+**Symptom.** After a limit of 2 s during a merge with parity, that sort and the next made no progress. After a limit during a
+`get`, the worker served no further read.
+
+**Cause.** Callers changed their state before a call that throws if it gets no thread.
+
+| Place | State that stayed wrong | Fix |
+| --- | --- | --- |
+| `ThreadPool::post` | It threw, and still ran the function later | It starts the thread first, and throws only if the pool has none |
+| `PeerClient::start_call` | `is_monitoring_`, so no peer was probed again | The call goes on, and the next one starts the monitor |
+| `ParitySender::send_units` | Unsent units, for which the destructor waited | It counts each unit singly, and takes that back after an exception |
+| `PeerService` | `TransferMemory` and `SlowDiskGate` took themselves for busy | The call fails, and their callbacks do not throw |
+| `DiskDispatcher::submit`, `LocalReplicaWriter::finish`, `HostResolver` | Pending writes, or an exception on a thread that cannot handle it | They report the error through their result |
+| `ManagedDirectory::start_storing_damage` | The file's damage was never stored again | It notes the file after the post |
+| `LeaderStore` | Each write rethrew the exception of the previous one, so leader.json stayed old | It only waits for that write |
+
+The worker still exits with 1 if its control thread cannot start the write of leader.json or a dataset command, and systemd
+restarts it. That is deliberate: it could neither fence a deposed leader durably nor apply a deletion, and jobs tolerate a
+worker that is down better than one that fails every task.
+
+**Cost.** A call that starts without the monitor notices a silent peer only with the next call, or after 10 minutes.
+
+**Tests.** `test_sort_with_parity_survives_a_brief_thread_limit` and `test_worker_serves_reads_after_a_thread_limit` in
+test_thread_limits.py. Both hung without the fix. The last three rows have no test of their own.
+
+## A put still failed for one holder
+
+**Found by.** The same tester.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A holder without a free descriptor failed the put at once | `std::random_device` opened /dev/urandom, and its exception counted as permanent | It uses `getentropy` |
+| A put that needs every failure domain failed after 8 attempts | The failing holder was the only target for its own files | After it has failed as a target too, it gets no more copies, and the dataset is `degraded` |
+| So did a put with parity on three workers | The encoding used the evicted worker, since two parities need three domains | Its last attempt leaves that worker out, and accepts one parity |
+
+**Cost.** Such a dataset has less protection until a repair, as if the worker were down. A replacement still fails instead.
+
+**Tests.** `test_put_survives_a_holder_without_descriptors` and
+`test_put_that_needs_every_domain_survives_a_holder_without_threads`. All five cases failed without the fixes.

@@ -39,8 +39,8 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
   }
 
   void finish(std::shared_ptr<const Buffer> checksums, Callback callback) override {
-    directory_.get_commit_threads().post([self = shared_from_this(), checksums = std::move(checksums),
-                                          callback = std::move(callback)](const std::stop_token& stop) {
+    auto commit_file = [self = shared_from_this(), checksums = std::move(checksums),
+                        callback](const std::stop_token& stop) {
       const std::stop_callback on_shutdown(stop, [&] { self->cancel(); });
       std::exception_ptr error;
       try {
@@ -49,7 +49,12 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
         error = std::current_exception();
       }
       callback(error);
-    });
+    };
+    try {
+      directory_.get_commit_threads().post(std::move(commit_file));
+    } catch (const std::system_error&) {
+      callback(std::current_exception());
+    }
   }
 
   void cancel() override { stop_source_.request_stop(); }

@@ -54,8 +54,11 @@ void PeerClient::start_call(net::RpcRequest request, Seconds failure_timeout, co
     if (peer.pending_call_count++ == 0) peer.last_contact_time = Clock::now();
     peer.failure_timeout = failure_timeout;
     failure_token = peer.failure_source.get_token();
-    if (!std::exchange(is_monitoring_, true)) {
-      monitor_thread_.post([this](const std::stop_token& monitor_stop) { monitor_peers(monitor_stop); });
+    try {
+      if (!is_monitoring_) monitor_thread_.post(std::bind_front(&PeerClient::monitor_peers, this));
+      is_monitoring_ = true;
+    } catch (const std::system_error&) {
+      // The call needs no thread. The next one starts the monitor, and kCallTimeout applies until then.
     }
   }
   const auto combined_stop = std::make_shared<CombinedStop>(stop, failure_token);

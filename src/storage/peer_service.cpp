@@ -201,15 +201,20 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     std::map<std::uint64_t, pb::ChecksumFile> parts = {};
   };
 
-  // Runs `function` on a thread of the disk. An exception fails the call.
+  // Runs `function` on a thread of the disk. An exception fails the call, as does the lack of a thread: the callbacks
+  // of TransferMemory, SlowDiskGate and the disks must not throw.
   void post(std::uint32_t disk_index, const Call& call, ThreadPool::Function function) {
-    disk_threads_[disk_index].post([call, function = std::move(function)](const std::stop_token& stop) {
-      try {
-        function(stop);
-      } catch (const std::exception&) {
-        call->fail(std::current_exception());
-      }
-    });
+    try {
+      disk_threads_[disk_index].post([call, function = std::move(function)](const std::stop_token& stop) {
+        try {
+          function(stop);
+        } catch (const std::exception&) {
+          call->fail(std::current_exception());
+        }
+      });
+    } catch (const std::exception&) {
+      call->fail(std::current_exception());
+    }
   }
 
   // Returns the number of import roots for a managed file.
@@ -273,6 +278,10 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       call->reply(reply);
     } catch (const BadReplicaError&) {
       // A reader remembers a bad checksum file, which a repair may replace.
+      readers_.clear();
+      throw;
+    } catch (const std::system_error&) {
+      // It also remembers that the read of its checksum file got no thread.
       readers_.clear();
       throw;
     }

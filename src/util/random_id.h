@@ -8,9 +8,9 @@
 
 namespace pipesort {
 
-// Returns a nonzero value from the operating system's entropy source. Thread-safe.
+// Returns a nonzero value from the operating system's entropy source. Needs no file descriptor. Thread-safe.
 inline std::uint64_t generate_random_id() {
-  std::random_device device("/dev/urandom");
+  std::random_device device("getentropy");
   return std::uniform_int_distribution<std::uint64_t>(1)(device);
 }
 

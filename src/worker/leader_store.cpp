@@ -19,7 +19,8 @@ constexpr const char* kFileName = "leader.json";
 constexpr std::chrono::seconds kWriteTimeout{1};
 
 void write_leader(const fs::path& path, const pb::StoredLeader& leader, std::future<void> previous_write) {
-  if (previous_write.valid()) previous_write.get();
+  // get() would rethrow an exception of the previous write in this one, and so in all later ones.
+  if (previous_write.valid()) previous_write.wait();
   try {
     io::write_file_atomically(path, format_json(leader) + "\n");
   } catch (const IoError& error) {

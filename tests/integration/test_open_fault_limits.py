@@ -1,54 +1,16 @@
 """Expected failures for the README's known issues of repairs, restores, slow links and thread limits."""
 
-import json
 import os
-import resource
-import subprocess
 import time
 from pathlib import Path
 
 import pytest
-from cluster_directory import read_start_ticks
 from harness.api import Api, configure_coordinator
-from harness.api_proxy import run_api_proxy
 from harness.backups import run_catalog_command
 from harness.corruption import flip_byte
-from harness.program import BINARY, run_pipesort
-from harness.records import make_records
 from harness.stored_files import acquire_lease, get_condition, get_node_index, list_locations, set_repair_delay
 from harness.waiting import wait_until
 from test_mount_local import RECORDS, mount_workers  # noqa: F401
-
-
-def prevent_new_threads(cluster, worker_index):
-    """pthread_create() then fails as it does at a limit on the number of tasks."""
-    pid = cluster.get_process("worker", worker_index)["pid"]
-    mapped_bytes = int(Path(f"/proc/{pid}/statm").read_text().split()[0]) * resource.getpagesize()
-    resource.prlimit(pid, resource.RLIMIT_AS, (mapped_bytes, mapped_bytes))
-
-
-def restart_as_unprivileged_user(cluster, worker_index):
-    """Returns a function that sets the worker's RLIMIT_NPROC, which does not apply to root."""
-    user_id = 60000 + os.getpid() % 4000
-    setpriv = ["setpriv", f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups"]
-    cluster.kill_workers_and_wait(worker_index)
-    subprocess.run(["chown", "-R", f"{user_id}:{user_id}", cluster.directory], check=True)
-    entry = cluster.get_process("worker", worker_index)
-    with open(entry["log"], "ab") as log:
-        command = [*setpriv, BINARY, "worker", "--config", entry["config"]]
-        directory = Path(entry["config"]).parent
-        pid = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log, start_new_session=True).pid
-    path = cluster.directory / "cluster.json"
-    table = json.loads(path.read_text())
-    table["processes"][table["processes"].index(entry)].update(pid=pid, start_ticks=read_start_ticks(pid))
-    path.write_text(json.dumps(table))
-    wait_until(lambda: cluster.list_nodes()[f"worker-{worker_index}"]["state"] == "up", "the worker is up")
-
-    def set_thread_limit(count):
-        if cluster.is_running("worker", worker_index):
-            subprocess.run([*setpriv, "prlimit", f"--pid={pid}", f"--nproc={count}:"], check=False)
-
-    return set_thread_limit
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repair also answers for held generations")
@@ -121,38 +83,3 @@ def test_sort_leaves_out_three_slow_links(start_cluster):
         cluster.throttle_link(index, "150kB/s")
     cluster.run("sort", "input", "output", "--replicas", 2, "--job-id", "sort", "--detach")
     cluster.wait_for_status("sort", lambda status: status["state"] == "succeeded", "the sort has succeeded")
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the parity sender waits for unsent units")
-def test_sort_with_parity_survives_a_brief_thread_limit(start_cluster):
-    cluster = start_cluster(nodes=3, disks=1, threads=1, failure_timeout="3s", disk_bandwidth="20MB/s")
-    set_thread_limit = restart_as_unprivileged_user(cluster, 1)
-    cluster.put_bytes("input", make_records(200_000))
-    cluster.throttle_workers("3MB/s")
-    cluster.run("sort", "input", "data", "--parity", "--job-id", "sort", "--detach")
-    log_path = cluster.directory / "worker-1" / "worker.log"
-    deadline = time.monotonic() + 60
-    while "merge_started" not in log_path.read_text() and time.monotonic() < deadline:
-        time.sleep(0.002)
-    set_thread_limit(1)
-    time.sleep(2)
-    set_thread_limit(4000)
-    try:
-        cluster.wait_for_status("sort", lambda status: status["state"] == "succeeded", "the sort has succeeded")
-    finally:
-        if cluster.is_running("worker", 1):
-            cluster.kill("worker", 1)
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the failing holder is the only target")
-def test_put_on_two_workers_survives_a_holder_without_threads(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=2, disks=1, threads=1, failure_timeout="3s")
-    (tmp_path / "input").write_bytes(make_records(200_000))
-
-    def limit_worker(method, path, forward_request):
-        if path.split("?")[0].endswith("/commit") and cluster.is_running("worker", 1):
-            prevent_new_threads(cluster, 1)
-        return forward_request()
-
-    with run_api_proxy(cluster, limit_worker) as client_config:
-        run_pipesort("put", "data", tmp_path / "input", client_config=client_config)

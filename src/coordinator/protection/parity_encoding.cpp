@@ -190,8 +190,12 @@ void ParityEncoding::start_attempt() {
   if (pending.specs.empty()) return finish(tolerance < required_tolerance_ ? shortage : "");
   if (attempt_count_++ == kMaxEncodingAttemptCount) return finish(last_failure_);
 
-  if (std::cmp_less_equal(make_placement(workers, avoided_workers_).get_domain_count(), tolerance))
-    avoided_workers_.clear();
+  if (std::cmp_less_equal(make_placement(workers, avoided_workers_).get_domain_count(), tolerance)) {
+    // The last attempt accepts less parity, because an evicted worker may be what has failed the others.
+    const bool omits_evicted_workers = attempt_count_ == kMaxEncodingAttemptCount &&
+                                       make_placement(workers, initially_avoided_workers_).get_domain_count() > 1;
+    avoided_workers_ = omits_evicted_workers ? initially_avoided_workers_ : std::set<std::string>();
+  }
   const auto plan_placement_space = [&](const ReplicaPlacement& placement) {
     return plan_space(choose_nodes(pending, placement, workers, header), header, pending.byte_count, other_space_);
   };

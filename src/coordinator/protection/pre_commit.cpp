@@ -111,9 +111,12 @@ void PreCommit::start_attempt() {
   if (find_lost_files()) return finish();
   if (has_parity()) return rebuild_files();
   copy_failure_.clear();
-  CopyPlan plan =
-      plan_copies(result_.manifest, context_.get_space_ledger().subtract_reservations(context_.get_job_id()),
-                  DrainPolicy::kKeep, avoided_workers_, avoided_disks_);
+  WorkerMap workers = context_.get_space_ledger().subtract_reservations(context_.get_job_id());
+  // A holder that has also failed as the only target gets no further copies, like a worker that is down.
+  for (const auto& [holder, count] : failed_confirmation_counts_) {
+    if (count > kMaxFailedConfirmationCount && workers.contains(holder)) workers.at(holder).is_draining = true;
+  }
+  CopyPlan plan = plan_copies(result_.manifest, workers, DrainPolicy::kKeep, avoided_workers_, avoided_disks_);
   if (!plan.space_shortage.empty()) throw InsufficientSpaceError("{}", plan.space_shortage);
   if (plan.specs.empty()) return confirm_replicas();
   context_.reserve_space(plan.space);
@@ -167,6 +170,9 @@ void PreCommit::handle_copies(const TaskOutcomes& outcomes) {
     if (copies.failure.empty()) return start_attempt();
     ++failed_rebuild_count_;
     return confirm_replicas();
+  }
+  for (auto& [holder, count] : failed_confirmation_counts_) {
+    if (count >= kMaxFailedConfirmationCount && copies.failed_workers.contains(holder)) ++count;
   }
   partitioned_attempt_count_ = copies.failure.empty() || copies.has_target_failed ? 0 : partitioned_attempt_count_ + 1;
   context_.add_event("replicas_copied", fmt::format("replica_count={}", copies.new_replicas.size()));

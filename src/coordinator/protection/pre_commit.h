@@ -90,7 +90,7 @@ class PreCommit {
   std::optional<std::set<std::string>> earlier_isolated_workers_;
   // Of the holders, when the current confirmation started.
   std::map<std::string, std::uint64_t> incarnations_;
-  // By holder, without the tasks that were lost.
+  // By holder, without the tasks that were lost. Failed copies to a holder that has been replaced count too.
   std::map<std::string, int> failed_confirmation_counts_;
   // Why the latest copies are incomplete, or empty.
   std::string copy_failure_;

@@ -48,22 +48,37 @@ void DiskDispatcher::submit(DiskOperation operation) {
   operation.submit_time = Clock::now();
   MutexLock lock(mutex_);
   const bool is_closed = !failure_.empty() || stop_source_.stop_requested();
+  std::exception_ptr error;
   if (is_closed || (is_stalled_ && operation.is_redundant())) {
-    const DiskResult result{.error = is_closed ? make_failure_error() : make_stall_error()};
+    error = is_closed ? make_failure_error() : make_stall_error();
+  } else if (thread_count_ == 0) {
+    error = add_thread();
+  }
+  if (error) {
     lock.unlock();
-    complete_operation(std::move(operation), result);
+    complete_operation(std::move(operation), {.error = error});
     return;
   }
   std::vector<DiskOperation> pieces = split_operation(std::move(operation), rate_estimator_.get_bytes_per_second());
   while (thread_count_ < std::min(get_queue_depth(), busy_thread_count_ + queue_.get_size() + pieces.size())) {
-    std::thread([self = shared_from_this()] { self->run_thread(); }).detach();
-    ++thread_count_;
+    // The existing threads also serve these pieces.
+    if (add_thread()) break;
   }
   for (DiskOperation& piece : pieces) {
     get_queued_bytes(piece) += piece.size;
     queue_.push(std::move(piece));
   }
   work_available_.notify_one();
+}
+
+std::exception_ptr DiskDispatcher::add_thread() {
+  try {
+    std::thread([self = shared_from_this()] { self->run_thread(); }).detach();
+  } catch (const std::system_error&) {
+    return std::current_exception();
+  }
+  ++thread_count_;
+  return nullptr;
 }
 
 void DiskDispatcher::run_thread() {

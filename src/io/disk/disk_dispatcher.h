@@ -83,6 +83,8 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
     std::unique_ptr<MemoryQuarantine> quarantine = nullptr;
   };
 
+  // Returns the std::system_error if the process cannot start a thread.
+  std::exception_ptr add_thread() REQUIRES(mutex_);
   void run_thread();
   void run_next_operation(MutexLock& lock) REQUIRES(mutex_);
   DiskResult execute(const DiskOperation& operation, bool preallocates, const std::stop_token& failure_stop);

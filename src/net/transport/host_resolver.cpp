@@ -59,13 +59,17 @@ HostLookup HostResolver::start_lookup(const std::string& host) {
     if (!addresses.empty() && lookup.start_time_ - last.start_time_ < max_age_) return last;
     lookup.previous_addresses_ = addresses.empty() ? last.previous_addresses_ : addresses;
   }
-  threads_.post([this, host, promise](const std::stop_token&) {
-    try {
-      promise->set_value({.addresses = look_up_host_(host)});
-    } catch (const std::exception& failure) {
-      promise->set_value({.failure = failure.what()});
-    }
-  });
+  try {
+    threads_.post([this, host, promise](const std::stop_token&) {
+      try {
+        promise->set_value({.addresses = look_up_host_(host)});
+      } catch (const std::exception& failure) {
+        promise->set_value({.failure = failure.what()});
+      }
+    });
+  } catch (const std::system_error& failure) {
+    promise->set_value({.failure = fmt::format("cannot start a thread to resolve host {}: {}", host, failure.what())});
+  }
   return lookups_[host] = lookup;
 }
 

@@ -259,10 +259,8 @@ void ManagedDirectory::clear_damage(std::uint64_t dataset_id, std::uint64_t file
 }
 
 void ManagedDirectory::start_storing_damage(std::uint64_t dataset_id, std::uint64_t file_id) {
-  {
-    const MutexLock lock(mutex_);
-    if (!unstored_damage_file_ids_.insert(file_id).second) return;
-  }
+  const MutexLock post_lock(mutex_);
+  if (unstored_damage_file_ids_.contains(file_id)) return;
   commit_threads_.post([this, dataset_id, file_id](const std::stop_token&) {
     const MutexLock directory_lock(directory_mutex_);
     {
@@ -271,6 +269,8 @@ void ManagedDirectory::start_storing_damage(std::uint64_t dataset_id, std::uint6
     }
     store_damage(dataset_id, file_id);
   });
+  // Only now, because post() may throw.
+  unstored_damage_file_ids_.insert(file_id);
 }
 
 void ManagedDirectory::store_damage(std::uint64_t dataset_id, std::uint64_t file_id) {

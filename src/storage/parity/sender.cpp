@@ -38,7 +38,6 @@ void ParitySender::send_units(const Source& source, std::uint32_t first_unit_ind
   const std::size_t unit_bytes = plan_.unit_record_count() * plan_.record_size();
   MutexLock lock(mutex_);
   Rotation& rotation = find_or_add_rotation(source);
-  pending_unit_count_ += divide_rounding_up(bytes.size(), unit_bytes);
   lock.unlock();
   pb::AddUnitRequest request;
   request.set_encoding_id(plan_.encoding_id());
@@ -51,7 +50,14 @@ void ParitySender::send_units(const Source& source, std::uint32_t first_unit_ind
     const MutableBytes unit = bytes.subspan(offset, std::min(unit_bytes, bytes.size() - offset));
     request.set_checksum(compute_unit_checksum(unit, unit_bytes % kCellSize == 0 ? block_crcs : KnownCrcs()));
     block_crcs = block_crcs.subspan(std::min(block_crcs.size(), unit_bytes / kCellSize));
-    send_unit(rotation, request.SerializeAsString(), std::make_shared<Buffer>(slice_buffer(owner, unit)));
+    start_unit();
+    try {
+      send_unit(rotation, request.SerializeAsString(), std::make_shared<Buffer>(slice_buffer(owner, unit)));
+    } catch (...) {
+      // No response will finish this unit, and the destructor waits for all.
+      finish_unit();
+      throw;
+    }
   }
 }
 
@@ -118,6 +124,11 @@ void ParitySender::send_unit(Rotation& rotation, const std::string& request,
   };
   peers_.start_call({.address = accumulator->address, .method_id = kAddUnitMethodId, .body = request, .payload = unit},
                     failure_timeout_, accumulator->failure.get_token(), std::move(on_response));
+}
+
+void ParitySender::start_unit() {
+  const MutexLock lock(mutex_);
+  ++pending_unit_count_;
 }
 
 void ParitySender::finish_unit() {

@@ -78,6 +78,7 @@ class ParitySender {
   static Accumulator* choose_accumulator(Rotation& rotation);
 
   void send_unit(Rotation& rotation, const std::string& request, const std::shared_ptr<const Buffer>& unit);
+  void start_unit();
   void finish_unit();
 
   const pb::ParityPlan plan_;

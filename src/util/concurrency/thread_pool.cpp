@@ -1,5 +1,7 @@
 #include "util/concurrency/thread_pool.h"
 
+#include <system_error>
+
 namespace pipesort {
 namespace {
 
@@ -12,12 +14,21 @@ bool has_exited(const std::future<void>& thread) {
 void ThreadPool::post(Function function) {
   const MutexLock lock(mutex_);
   if (stop_source_.stop_requested()) return;
+  if (queue_.size() >= idle_thread_count_ && thread_count_ < max_thread_count_) add_thread();
   queue_.push_back(std::move(function));
   function_posted_.notify_one();
-  if (queue_.size() <= idle_thread_count_ || thread_count_ == max_thread_count_) return;
+}
+
+void ThreadPool::add_thread() {
   std::erase_if(threads_, has_exited);
-  threads_.push_back(std::async(std::launch::async, [this] { run_queue(); }));
-  ++thread_count_;
+  // A future that push_back() could not store would wait here for its thread, which needs the mutex.
+  threads_.reserve(threads_.size() + 1);
+  try {
+    threads_.push_back(std::async(std::launch::async, [this] { run_queue(); }));
+    ++thread_count_;
+  } catch (const std::system_error&) {
+    if (thread_count_ == 0) throw;
+  }
 }
 
 void ThreadPool::shut_down() {

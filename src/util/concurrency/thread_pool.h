@@ -23,7 +23,8 @@ class ThreadPool {
       : max_thread_count_(max_thread_count), idle_timeout_(idle_timeout) {}
   ~ThreadPool() { shut_down(); }
 
-  // Does not block. After shut_down(), `function` is discarded.
+  // Does not block. After shut_down(), `function` is discarded. If the pool has no thread and cannot start one, it
+  // throws std::system_error, and `function` never runs.
   void post(Function function);
 
   // Requests a stop, and waits until the functions that were posted have run. Not for the pool's own threads.
@@ -33,6 +34,7 @@ class ThreadPool {
   void join_exited_threads();
 
  private:
+  void add_thread() REQUIRES(mutex_);
   void run_queue();
 
   const std::size_t max_thread_count_;

@@ -1,0 +1,125 @@
+"""A worker that reaches its limit of threads or descriptors fails no protected job, and works again afterwards."""
+
+import json
+import os
+import resource
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from cluster_directory import read_start_ticks
+from harness.api_proxy import run_api_proxy
+from harness.program import BINARY, run_pipesort
+from harness.records import assert_same_records, make_records, sort_records
+from harness.stored_files import get_condition
+from harness.waiting import wait_until
+
+RECORDS = make_records(200_000)
+
+
+def restart_as_unprivileged_user(cluster, worker_index):
+    """Returns a function that sets the worker's RLIMIT_NPROC, which does not apply to root."""
+    user_id = 60000 + os.getpid() % 4000
+    setpriv = ["setpriv", f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups"]
+    kill_limited_worker(cluster, worker_index)
+    subprocess.run(["chown", "-R", f"{user_id}:{user_id}", cluster.directory], check=True)
+    entry = cluster.get_process("worker", worker_index)
+    with open(entry["log"], "ab") as log:
+        command = [*setpriv, BINARY, "worker", "--config", entry["config"]]
+        directory = Path(entry["config"]).parent
+        pid = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log, start_new_session=True).pid
+    path = cluster.directory / "cluster.json"
+    table = json.loads(path.read_text())
+    table["processes"][table["processes"].index(entry)].update(pid=pid, start_ticks=read_start_ticks(pid))
+    path.write_text(json.dumps(table))
+    wait_until(lambda: cluster.list_nodes()[f"worker-{worker_index}"]["state"] == "up", "the worker is up")
+
+    def set_thread_limit(count):
+        if cluster.is_running("worker", worker_index):
+            subprocess.run([*setpriv, "prlimit", f"--pid={pid}", f"--nproc={count}:"], check=False)
+
+    return set_thread_limit
+
+
+def kill_limited_worker(cluster, worker_index):
+    """The limit may have ended the worker already, or be ending it."""
+    with suppress(ProcessLookupError):
+        cluster.kill("worker", worker_index)
+    cluster.wait_until_down(worker_index)
+
+
+def put_with_fault_before_commit(cluster, inject_fault, *options):
+    input_path = cluster.directory / "input.dat"
+    input_path.write_bytes(RECORDS)
+
+    def handle_request(method, path, forward_request):
+        if path.split("?")[0].endswith("/commit"):
+            inject_fault()
+        return forward_request()
+
+    with run_api_proxy(cluster, handle_request) as client_config:
+        run_pipesort("put", "data", input_path, *options, client_config=client_config)
+
+
+def test_sort_with_parity_survives_a_brief_thread_limit(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, threads=1, failure_timeout="3s", disk_bandwidth="20MB/s")
+    set_thread_limit = restart_as_unprivileged_user(cluster, 1)
+    cluster.put_bytes("input", RECORDS)
+    cluster.throttle_workers("3MB/s")
+    cluster.run("sort", "input", "data", "--parity", "--job-id", "sort", "--detach")
+    log_path = cluster.directory / "worker-1" / "worker.log"
+    deadline = time.monotonic() + 60
+    while "merge_started" not in log_path.read_text() and time.monotonic() < deadline:
+        time.sleep(0.002)
+    set_thread_limit(1)
+    time.sleep(2)
+    set_thread_limit(4000)
+    try:
+        cluster.wait_for_status("sort", lambda status: status["state"] == "succeeded", "the sort has succeeded")
+    finally:
+        kill_limited_worker(cluster, 1)
+    assert_same_records(cluster.get_bytes("data"), sort_records(RECORDS))
+
+
+def test_worker_serves_reads_after_a_thread_limit(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1, threads=1)
+    cluster.put_bytes("data", RECORDS, "--replicas", 1)
+    # A change of the catalog that arrives during the limit ends the worker. Such an attempt shows nothing.
+    for _ in range(5):
+        set_thread_limit = restart_as_unprivileged_user(cluster, 0)
+        cluster.get_bytes("data")
+        set_thread_limit(1)
+        cluster.run("get", "data", "-", expected_exit_code=None)
+        set_thread_limit(4000)
+        result = cluster.run("get", "data", "-", expected_exit_code=None)
+        if result.exit_code == 0:
+            break
+        wait_until(lambda: not cluster.is_running("worker", 0), "the worker has exited")
+    assert_same_records(result.stdout, RECORDS)
+
+
+@pytest.mark.parametrize("node_count, options", [(2, []), (3, ["--replicas", 3]), (3, ["--parity"])],
+                         ids=["default", "replicas", "parity"])
+def test_put_that_needs_every_domain_survives_a_holder_without_threads(start_cluster, node_count, options):
+    cluster = start_cluster(nodes=node_count, disks=1, threads=1, failure_timeout="3s")
+    set_thread_limit = restart_as_unprivileged_user(cluster, 1)
+    put_with_fault_before_commit(cluster, lambda: set_thread_limit(1), *options)
+    kill_limited_worker(cluster, 1)
+    cluster.start()
+    cluster.run("repair")
+    assert get_condition(cluster)[0] == "healthy"
+    assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+@pytest.mark.parametrize("options", [[], ["--parity"]], ids=["replicas", "parity"])
+def test_put_survives_a_holder_without_descriptors(start_cluster, options):
+    cluster = start_cluster(nodes=5, disks=1, threads=1, failure_timeout="3s")
+    pid = cluster.get_process("worker", 1)["pid"]
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    put_with_fault_before_commit(
+        cluster, lambda: resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1])), *options
+    )
+    kill_limited_worker(cluster, 1)
+    assert_same_records(cluster.get_bytes("data"), RECORDS)
