@@ -6,7 +6,7 @@ from harness.mounts import mount_cluster, requires_fuse
 from harness.program import EXIT_FAILED
 from harness.records import assert_same_records, make_records, sort_records
 from harness.small_disks import set_free_space, use_small_disks
-from harness.stored_files import get_condition, list_locations, set_repair_delay, wait_for_repair_job
+from harness.stored_files import acquire_lease, get_condition, list_locations, set_repair_delay, wait_for_repair_job
 from harness.waiting import wait_until
 
 RECORDS = make_records(20_000)
@@ -51,3 +51,20 @@ def test_repair_clears_the_mark_of_a_removed_input_of_a_queued_sort(start_cluste
     put.wait(stdin_bytes=RECORDS)
     cluster.run("wait", "sort")
     assert_same_records(sort_records(cluster.get_bytes("output")), sort_records(RECORDS * 2))
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_repair_succeeds_beside_a_corrupt_generation_without_a_name(start_cluster, is_replaced):
+    cluster = start_cluster(nodes=3, disks=1)
+    set_repair_delay(cluster, "1h")
+    cluster.put_bytes("data", RECORDS, "--replicas", 1)
+    acquire_lease(cluster)
+    flip_byte(list_locations(cluster)[0][0]["path"], 7)
+    cluster.run("get", "data", "-", expected_exit_code=EXIT_FAILED)
+    wait_until(lambda: get_condition(cluster)[0] == "unavailable", "the bad block is known")
+    cluster.run("repair", expected_exit_code=EXIT_FAILED)
+    if is_replaced:
+        cluster.put_bytes("data", RECORDS, "--replace")
+    else:
+        cluster.run("rm", "data")
+    assert "repair_incomplete" in cluster.run_json("repair")["counters"]

@@ -60,6 +60,8 @@ class JobContext {
   virtual std::vector<ManifestPointer> pin_all_datasets() = 0;
   // Replaces those pins by one, and returns the current manifest. Returns null if it is no longer one of those.
   virtual ManifestPointer pin_only_dataset(const pb::DatasetHeader& header) = 0;
+  // Returns false for a deleted dataset, and for a retired one that no copy or encoding could improve.
+  virtual bool is_repair_required(std::uint64_t dataset_id) const = 0;
 
   // Returns every dataset, also those that have lost their name but still have a reader or a job.
   virtual std::vector<ManifestPointer> list_all_datasets() const = 0;

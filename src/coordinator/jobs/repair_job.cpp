@@ -99,7 +99,9 @@ class RepairJob final : public Job {
   void report_outcome() {
     std::vector<std::string> problems;
     for (const DatasetState& dataset : datasets_) {
-      if (!dataset.problem.empty()) context_.add_event("repair_incomplete", problems.emplace_back(dataset.problem));
+      if (dataset.problem.empty()) continue;
+      context_.add_event("repair_incomplete", dataset.problem);
+      if (context_.is_repair_required(dataset.manifest->header().dataset_id())) problems.push_back(dataset.problem);
     }
     if (problems.empty()) return context_.succeed();
     throw Error(ErrorCode::kFailed, "dataset_count={} datasets could not be repaired: {}", problems.size(),

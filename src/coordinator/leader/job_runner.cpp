@@ -471,6 +471,14 @@ ManifestPointer JobRunner::pin_only_dataset(const pb::DatasetHeader& header) {
   return dataset && is_maintained(cluster_, dataset) ? pins_.emplace_back(dataset)->get_manifest() : nullptr;
 }
 
+bool JobRunner::is_repair_required(std::uint64_t dataset_id) const {
+  const DatasetPin dataset = cluster_.datasets.find_by_id(dataset_id);
+  if (!dataset) return false;
+  if (!cluster_.datasets.is_retired(dataset_id)) return true;
+  const DatasetCondition& condition = dataset->get_condition(cluster_.membership);
+  return condition.is_repairable || !condition.needed_draining_workers.empty();
+}
+
 void JobRunner::commit_scrubbed_dataset(std::uint64_t dataset_id) {
   record_.add_scrubbed_dataset_ids(dataset_id);
   stage_record();

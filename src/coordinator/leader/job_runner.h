@@ -134,6 +134,7 @@ class JobRunner final : public ResumableJobContext {
   void commit_listed_file_counts(const std::map<std::string, std::uint64_t>& file_counts) override;
   std::vector<ManifestPointer> pin_all_datasets() override;
   ManifestPointer pin_only_dataset(const pb::DatasetHeader& header) override;
+  bool is_repair_required(std::uint64_t dataset_id) const override;
   void commit_scrubbed_dataset(std::uint64_t dataset_id) override;
   bool is_dataset_scrubbed(std::uint64_t dataset_id) const override;
   std::uint64_t get_scrub_id() const override;

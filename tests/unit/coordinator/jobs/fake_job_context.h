@@ -104,6 +104,7 @@ class FakeJobContext final : public JobContext {
   void commit_listed_file_counts(const std::map<std::string, std::uint64_t>& /*file_counts*/) override {}
   std::vector<ManifestPointer> pin_all_datasets() override { return {get_input("data")}; }
   ManifestPointer pin_only_dataset(const pb::DatasetHeader& /*header*/) override { return get_input("data"); }
+  bool is_repair_required(std::uint64_t /*dataset_id*/) const override { return true; }
   void commit_scrubbed_dataset(std::uint64_t dataset_id) override { scrubbed_dataset_ids_.insert(dataset_id); }
   bool is_dataset_scrubbed(std::uint64_t dataset_id) const override {
     return scrubbed_dataset_ids_.contains(dataset_id);
