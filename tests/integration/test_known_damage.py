@@ -259,18 +259,34 @@ def test_second_bad_block_on_a_read_only_disk_keeps_the_first_known(start_cluste
         assert get_condition(cluster)[0] == "unavailable"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore drops the catalog's bad blocks")
-def test_restore_keeps_the_bad_block_of_a_read_only_disk_whose_worker_has_restarted(cluster, tmp_path):
-    with use_disk_images(cluster, [cluster.list_disks(0)[0]]) as (image,):
-        cluster.put_bytes("data", RECORDS)
-        flip_byte(list_locations(cluster)[0][0]["path"], 7)
-        image.remount_read_only()
+@pytest.mark.parametrize("steps", [
+    "read restart backup",
+    "read backup restart",
+    pytest.param("backup read restart", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="neither the disk nor the backup has that bad block")),
+])
+def test_restore_keeps_the_bad_block_of_a_read_only_disk_whose_worker_has_restarted(cluster, tmp_path, steps):
+    def read_bad_block():
         cluster.get_bytes("data")
-        wait_until(lambda: get_condition(cluster) == ("degraded", 0), "the damage is known")
-        cluster.restart("worker", 0)
+        log_path = cluster.directory / "worker-0" / "worker.log"
+        wait_until(lambda: "damage_not_stored" in log_path.read_text(), "the worker has failed to store the damage")
+        # The worker reports its damage no later than the end of its next task.
+        cluster.run("verify", "other")
+        assert get_condition(cluster) == ("degraded", 0)
+
+    def back_up_catalog():
         # This commits the worker's record.
         for command in ("drain", "undrain"):
             cluster.run("nodes", command, "worker-0")
         run_catalog_command(cluster, "backup", tmp_path / "backup")
+
+    actions = {"read": read_bad_block, "restart": lambda: cluster.restart("worker", 0), "backup": back_up_catalog}
+    with use_disk_images(cluster, [cluster.list_disks(0)[0]]) as (image,):
+        cluster.put_bytes("data", RECORDS)
+        cluster.put_bytes("other", RECORDS)
+        flip_byte(list_locations(cluster)[0][0]["path"], 7)
+        image.remount_read_only()
+        for step in steps.split():
+            actions[step]()
         restore_under_new_prefix(cluster, tmp_path / "backup")
         assert get_condition(cluster) == ("degraded", 0)

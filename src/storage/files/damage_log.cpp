@@ -33,6 +33,7 @@ bool is_range_damaged(const pb::DamagedFile& file, std::uint64_t start, std::uin
 }
 
 pb::DamagedFile merge_damaged_ranges(pb::DamagedFile file, const pb::DamagedFile& other) {
+  file.set_is_unstored(file.is_unstored() || other.is_unstored());
   file.mutable_ranges()->MergeFrom(other.ranges());
   sort_and_join_ranges(*file.mutable_ranges());
   return file;
@@ -50,6 +51,14 @@ bool DamageLog::add_range(std::uint64_t dataset_id, std::uint64_t file_id, std::
   sort_and_join_ranges(*file.mutable_ranges());
   changed_file_ids_.insert(file_id);
   return file.SerializeAsString() != previous;
+}
+
+void DamageLog::mark_unstored(std::uint64_t file_id) {
+  const MutexLock lock(mutex_);
+  const auto entry = files_.find(file_id);
+  if (entry == files_.end()) return;
+  entry->second.set_is_unstored(true);
+  changed_file_ids_.insert(file_id);
 }
 
 void DamageLog::remove_file(std::uint64_t file_id) {

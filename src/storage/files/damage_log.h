@@ -13,7 +13,7 @@ namespace pipesort::storage {
 // Returns whether any of the bytes [start, end) of the file is damaged.
 bool is_range_damaged(const pb::DamagedFile& file, std::uint64_t start, std::uint64_t end);
 
-// Returns `file` with the union of its ranges and those of `other`.
+// Returns `file` with the union of its ranges and those of `other`. It is unstored if either is.
 pb::DamagedFile merge_damaged_ranges(pb::DamagedFile file, const pb::DamagedFile& other);
 
 // The bytes in which reads have met a bad checksum or sector, for the files of one disk. A damaged file stays readable,
@@ -24,6 +24,8 @@ class DamageLog {
   // ranges have changed.
   bool add_range(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t start = 0,
                  std::uint64_t end = UINT64_MAX);
+  // Sets DamagedFile.is_unstored if the file has an entry.
+  void mark_unstored(std::uint64_t file_id);
   // For a file that has been written again, deleted, or read whole without an error.
   void remove_file(std::uint64_t file_id);
   void remove_dataset(std::uint64_t dataset_id);
@@ -35,7 +37,7 @@ class DamageLog {
 
   // Returns the files, without disk_index.
   std::vector<pb::DamagedFile> list_files() const;
-  // The same for the files that add_range() has named since the previous call.
+  // The same for the files that add_range() or mark_unstored() has named since the previous call.
   std::vector<pb::DamagedFile> take_changed_files();
 
  private:

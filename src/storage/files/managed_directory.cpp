@@ -282,6 +282,7 @@ void ManagedDirectory::store_damage(std::uint64_t dataset_id, std::uint64_t file
              : io::remove_file(path);
     });
   } catch (const IoError& error) {
+    damage_log_.mark_unstored(file_id);
     spdlog::error("damage_not_stored error={}", quote_log_value(error.what()));
   }
 }
