@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "net/security/client_identity.h"
 #include "net/transport/delay_monitor.h"
 #include "net/transport/message.h"
 #include "util/concurrency/wait.h"
@@ -102,11 +101,7 @@ std::optional<std::string> ControlLink::apply_message(const std::string& address
     return "the registration was refused";
   }
   if (!message.restored_prefix().empty()) {
-    // A restore revokes all names as of its own time.
-    const auto& times = message.revocations().revoked_unix_ms();
-    if (const auto restore = times.find(net::kAllClientNames); restore != times.end()) {
-      leaders_.record_restore(message.catalog_id(), message.restored_prefix(), restore->second);
-    }
+    leaders_.record_restore(message.catalog_id(), message.restored_prefix(), message.restored_unix_ms());
   }
   if (!leaders_.accept_leader(message.catalog_id(), message.leader_revision(), message.catalog_version())) {
     return fmt::format("leader_revision={} is below {}", message.leader_revision(),

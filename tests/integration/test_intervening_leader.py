@@ -1,6 +1,7 @@
 """A term of another catalog or release does not cost the current catalog its workers or its tokens."""
 
 import json
+from pathlib import Path
 
 import pytest
 from harness.api import Api, configure_coordinator
@@ -54,6 +55,32 @@ def test_new_worker_returns_from_an_earlier_restored_catalog(start_cluster, tmp_
     assert not is_refused()
     cluster.start()
     assert cluster.get_bytes("later") == RECORDS
+
+
+@pytest.mark.parametrize("second_backup", ["second", pytest.param("first", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the clocks order two restores of backups of one catalog"))])
+def test_old_prefix_is_refused_after_a_restore_with_a_slower_clock(start_cluster, tmp_path, monkeypatch, second_backup):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.put_bytes("data", RECORDS)
+    for name, backup, offset in (("first", "first", "+1h"), ("second", second_backup, "+0h")):
+        run_catalog_command(cluster, "backup", tmp_path / name)
+        cluster.kill("coordinator", 0)
+        configure_coordinator(cluster, catalog_prefix=f"/{name}/")
+        with monkeypatch.context() as context:
+            context.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
+            context.setenv("FAKETIME", offset)
+            context.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+            run_catalog_command(cluster, "restore", tmp_path / backup)
+        cluster.start()
+        cluster.run("verify", "data")
+    restart_under_prefix(cluster, "/first/")
+    log_path = cluster.directory / "worker-0" / "worker.log"
+
+    def is_up():
+        return cluster.list_nodes()["worker-0"]["state"] == "up"
+
+    wait_until(lambda: is_up() or "has left catalog_prefix=/first/" in log_path.read_text(), "the leader has answered")
+    assert not is_up()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leader that etcd has not recorded reveals a snapshot")

@@ -252,10 +252,21 @@ def test_workers_do_not_return_to_the_prefix_before_a_restore(start_cluster, tmp
     assert cluster.get_bytes("later") == RECORDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leader without workers still serves an administrator")
 def test_leader_with_the_prefix_before_a_restore_lists_nothing(start_cluster, tmp_path):
     cluster = start_cluster(nodes=2, disks=1)
     start_leader_with_previous_prefix(cluster, tmp_path)
+    for method, path in (("GET", "/v1/datasets"), ("DELETE", "/v1/datasets/data")):
+        assert Api(cluster).request(method, path).status == 503
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a worker can tell the leader of the restore")
+def test_leader_with_the_prefix_before_a_restore_lists_nothing_before_a_worker_connects(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1)
+    start_leader_with_previous_prefix(cluster, tmp_path)
+    for role, index in [("worker", 0), ("worker", 1), ("coordinator", 0)]:
+        cluster.kill(role, index)
+    cluster.start_process("coordinator", 0)
+    wait_until(lambda: Api(cluster).get_role() == "leader", "the coordinator leads")
     assert Api(cluster).request("GET", "/v1/datasets").status == 503
 
 

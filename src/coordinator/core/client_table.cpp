@@ -21,7 +21,11 @@ pb::Revocations encode_revocations(const net::RevocationTimes& times) {
 ClientTable::ClientTable(TermState& term, Membership& membership, const std::vector<pb::ClientStatus>& records)
     : term_(term), membership_(membership) {
   for (const pb::ClientStatus& record : records) clients_[record.name()] = record;
-  if (is_catalog_restored()) membership_.mark_catalog_restored();
+  if (is_catalog_restored()) {
+    // A restore by release 0.4.1 has set only revoked_unix_ms.
+    const pb::ClientStatus& restore = clients_.at(net::kAllClientNames);
+    membership_.mark_catalog_restored(std::max(restore.created_unix_ms(), restore.revoked_unix_ms()));
+  }
   membership_.set_revocations(encode_revocations(list_revocations()));
 }
 

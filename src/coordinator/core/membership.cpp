@@ -114,6 +114,10 @@ std::optional<std::string> Membership::find_successor_prefix(const pb::Registrat
   return known->successor_prefix();
 }
 
+void Membership::require_current_prefix() const {
+  if (!has_any_registration_ && !prefix_refusal_.empty()) throw UnavailableError("{}", prefix_refusal_);
+}
+
 const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb::Registration& registration) {
   const std::string& name = registration.worker();
   validate_name("worker name", name);
@@ -125,11 +129,11 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
     throw RefusedError("worker {} would exceed max_worker_count={}", name, kMaxWorkerCount);
   }
   if (const std::optional<std::string> prefix = find_successor_prefix(registration)) {
-    throw RefusedError(
+    prefix_refusal_ = fmt::format(
         "worker {} has left catalog_prefix={} for a catalog that was restored under catalog_prefix={}: configure that "
-        "on "
-        "this coordinator, or back this catalog up and restore it under a new prefix",
+        "on this coordinator, or back this catalog up and restore it under a new prefix",
         name, term_.options.catalog_prefix, *prefix);
+    throw RefusedError("{}", prefix_refusal_);
   }
   if (!std::exchange(has_any_registration_, true)) {
     for (const std::string& awaited : awaited_names_) sessions_.at(awaited).received_seconds = term_.get_seconds();

@@ -45,6 +45,8 @@ class Membership {
 
   // Returns the catalog_prefix of a restored catalog that the worker has joined since this one, if that prefix differs.
   std::optional<std::string> find_successor_prefix(const pb::Registration& registration) const;
+  // Throws UnavailableError if a worker has been refused for such a prefix, and none has registered.
+  void require_current_prefix() const;
   // Makes the worker live, closes its previous connection, and answers the registration.
   // Throws InvalidInputError if it is malformed, and RefusedError if another process may be running under that name,
   // or if find_successor_prefix() finds one.
@@ -82,7 +84,10 @@ class Membership {
   // Sends the names of all workers to those that lack them. The worker records must have been committed.
   void announce_worker_names();
 
-  void mark_catalog_restored() { permissions_.set_restored_prefix(term_.options.catalog_prefix); }
+  void mark_catalog_restored(std::int64_t restored_unix_ms) {
+    permissions_.set_restored_prefix(term_.options.catalog_prefix);
+    permissions_.set_restored_unix_ms(restored_unix_ms);
+  }
 
   // These send their argument to the connected workers, and to each that registers.
   void set_revocations(pb::Revocations revocations);
@@ -145,6 +150,8 @@ class Membership {
   // A leader that stalled before it was deposed has extended the time for which all workers stay with it. So the
   // timeouts of the awaited workers start when the first worker has found this leader.
   bool has_any_registration_ = false;
+  // The message of the latest refusal for a successor prefix.
+  std::string prefix_refusal_;
   // When may_be_isolated() was last true.
   double isolation_seconds_ = 0;
   // Empty once the catalog is confirmed.

@@ -427,6 +427,8 @@ void Coordinator::require_current_revocations() const {
   throw UnavailableError("the new leader serves this request of a named client only after the workers have registered");
 }
 
+void Coordinator::require_current_prefix() const { state_->cluster.membership.require_current_prefix(); }
+
 pb::ClientStatus Coordinator::revoke_client(const std::string& name, std::int64_t caller_unix_ms) {
   pb::ClientStatus status = state_->cluster.clients.stage_revocation(name, caller_unix_ms);
   state_->term.catalog.commit();

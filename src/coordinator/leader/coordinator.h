@@ -98,6 +98,8 @@ class Coordinator {
   void admit_client(const net::ClientIdentity& client);
   // Throws UnavailableError while the leader waits for the workers to reveal a snapshot that lacks a revocation.
   void require_current_revocations() const;
+  // Throws UnavailableError if the only workers that have connected have left this catalog for a restored one.
+  void require_current_prefix() const;
   // Revokes the tokens with `name` that were created until now, or until `caller_unix_ms` if that is later.
   pb::ClientStatus revoke_client(const std::string& name, std::int64_t caller_unix_ms);
   pb::ClientList list_clients() const;

@@ -45,7 +45,10 @@ bool needs_current_revocations(const Route& route, const RoutePolicy& policy) {
 
 void authorize_request(const Route& route, const RoutePolicy& policy, const HttpRequest& request,
                        const ApiContext& context) {
-  if (request.client.is_administrator()) return;
+  if (request.client.is_administrator()) {
+    if (needs_current_revocations(route, policy)) context.state.call(&Coordinator::require_current_prefix);
+    return;
+  }
   try {
     check_revocation(request, context.state, context.proxy);
   } catch (const UnavailableError&) {

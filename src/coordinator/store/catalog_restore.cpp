@@ -14,14 +14,18 @@ catalog::CatalogEntries renew_catalog(catalog::CatalogEntries entries, std::uint
                                       std::int64_t unix_ms, std::int64_t min_outdated_revision) {
   if (!entries.empty()) read_catalog_header(entries);
   entries[kCatalogHeaderKey] = make_catalog_header(new_catalog_id).SerializeAsString();
+  pb::ClientStatus revocation;
+  revocation.set_name(net::kAllClientNames);
+  revocation.set_revoked_unix_ms(unix_ms);
+  revocation.set_created_unix_ms(unix_ms);
   for (pb::ClientStatus& client : take_catalog_entries<pb::ClientStatus>(entries, kClientPrefix)) {
     // The token's creator may have had a fast clock.
     client.set_revoked_unix_ms(std::max(client.revoked_unix_ms(), client.created_unix_ms()));
     entries[make_catalog_key(kClientPrefix, client.name())] = client.SerializeAsString();
+    // This time orders the restores, and the host of the previous one may have had a faster clock.
+    if (client.name() == net::kAllClientNames)
+      revocation.set_created_unix_ms(std::max(unix_ms, client.revoked_unix_ms() + 1));
   }
-  pb::ClientStatus revocation;
-  revocation.set_name(net::kAllClientNames);
-  revocation.set_revoked_unix_ms(unix_ms);
   entries[make_catalog_key(kClientPrefix, revocation.name())] = revocation.SerializeAsString();
   if (const auto entry = entries.find(kExportLedgerKey); entry != entries.end()) {
     auto ledger = parse_catalog_entry<pb::ExportLedgerRecord>(*entry);
@@ -40,9 +44,10 @@ catalog::CatalogEntries renew_catalog(catalog::CatalogEntries entries, std::uint
   for (const pb::LeaseRecord& lease : take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix)) {
     if (lease.client().empty()) entries[make_catalog_key(kLeasePrefix, lease.lease_id())] = lease.SerializeAsString();
   }
-  // A repair may have rewritten those files since. Each worker reports its current damage when it registers.
+  // A repair may have rewritten those files since. Each worker reports its stored damage when it registers.
   for (pb::WorkerRecord& worker : take_catalog_entries<pb::WorkerRecord>(entries, kWorkerPrefix)) {
-    worker.clear_damaged_files();
+    auto& files = *worker.mutable_damaged_files();
+    files.erase(std::remove_if(files.begin(), files.end(), std::not_fn(&pb::DamagedFile::is_unstored)), files.end());
     entries[make_catalog_key(kWorkerPrefix, worker.name())] = worker.SerializeAsString();
   }
   take_catalog_entries<pb::SortProgress>(entries, kSortPrefix);
@@ -58,6 +63,19 @@ catalog::CatalogEntries renew_catalog(catalog::CatalogEntries entries, std::uint
   return entries;
 }
 
+// The revisions of another etcd cluster are not comparable with those of the restored catalog's leaders.
+void clear_leader_revisions(catalog::CatalogEntries& entries) {
+  for (pb::Tombstone& tombstone : take_catalog_entries<pb::Tombstone>(entries, kTombstonePrefix)) {
+    tombstone.clear_leader_revision();
+    entries[make_catalog_key(kTombstonePrefix, tombstone.command().dataset_id())] = tombstone.SerializeAsString();
+  }
+  if (const auto entry = entries.find(kExportLedgerKey); entry != entries.end()) {
+    auto ledger = parse_catalog_entry<pb::ExportLedgerRecord>(*entry);
+    for (pb::ExportCleanup& cleanup : *ledger.mutable_cleanups()) cleanup.clear_leader_revision();
+    entry->second = ledger.SerializeAsString();
+  }
+}
+
 }  // namespace
 
 catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id,
@@ -66,6 +84,7 @@ catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries
     retired.clear_provisional_catalog_id();
     entries[make_catalog_key(kRetiredPrefix, retired.dataset_id())] = retired.SerializeAsString();
   }
+  clear_leader_revisions(entries);
   return renew_catalog(std::move(entries), new_catalog_id, unix_ms, std::numeric_limits<std::int64_t>::max());
 }
 
