@@ -17,8 +17,12 @@ also has the ID of each such attempt, with the fingerprint of its command, so th
 Another tester did the same with a merge of release 0.4.1, whose list has neither kind of ID. The header has that of the latest sort,
 which now counts as listed, and is passed on to later merges (`MergeOfRelease041Test`).
 
-**Open.** No manifest of 0.4.1 has these IDs of earlier merges. Refusing every `ID.N` whose `ID` is listed would refuse valid
-merges such as `history.20270108`, which was bug C-5. That test has an expected failure.
+**Open.** No manifest of 0.4.1 has these IDs of earlier merges. Nothing at all shows a generated one once its job is forgotten.
+That test has an expected failure.
+
+**Failed attempt.** Refusing `ID.N` for N below 100 if `ID` is listed ended that failure, and spared IDs such as `history.20270108` of bug C-5. But it also refused a
+merge of another feed under the ID `merge.2`, so `test_forgotten_merge_is_refused_under_the_id_of_its_attempt` failed. The list of 0.4.1 has no fingerprint that tells the two
+commands apart, and does not say which release has added an entry.
 
 **Cost.** A history's manifest grows by up to 24 bytes for each merge without `--job-id`.
 

@@ -7,9 +7,12 @@ the next repair, which starts after `repair_delay`.
 
 **Cause.** The rebuilt files are listed with `is_corrupt`, which only the scan of their records clears.
 
-**Open.** No fix was tried. Listing the files only after the scan was rejected: the leader lists needed surplus files by
-itself, so after a cancellation they would be readable without that scan. Omitting the mark was rejected too: the earlier
-read through parity may have used other columns than the rebuild, so it does not prove the written files.
+**Failed attempt.** The rebuilt partitions got `has_wrong_parity` instead, which makes the next repair scan them, but leaves them readable. The expected failure then passed,
+as did the other tests of its file. It was discarded, because readers would get records that nothing has checked. The scan before the rebuild does not prove them: if it
+takes the column with the misplaced unit for an erasure, as it does for a slow disk, it gets the right records, while a rebuild that reads this column writes wrong ones.
+
+**Open.** Listing the files only after the scan has the same flaw, and was not built. The leader lists needed surplus files by itself, so after a cancellation they would be
+readable without that scan. It cannot omit them, because it cannot tell them from the original files on a disk that has moved. The dataset therefore stays unreadable until `repair`.
 
 **Tests.** `test_automatic_repair_checks_the_files_of_a_cancelled_repair`, and the expected failure
 `test_cancelled_repair_leaves_the_dataset_available`.

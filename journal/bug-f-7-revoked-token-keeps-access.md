@@ -40,6 +40,9 @@ pass something from the revocation to `token create`, and each way to do that re
 Each breaks the documented sequence `revoke`, `create` for all users, to cover a token that was never used before its
 revocation, and was created less than its clock's error before it.
 
+**Failed attempt.** A revocation was dated five minutes ahead. That only moves the boundary, and covers a replacement token that is created within those minutes.
+The case of `test_revocation_covers_an_unused_token_from_a_fast_clock` that creates one then failed, and the expected failure stayed.
+
 **Cost.** One more HMAC for each read of a named client. After a revocation, a host whose clock is over 2 s fast creates
 tokens that are refused if they are used at once. The error names the clock.
 

@@ -178,3 +178,20 @@ def test_restore_finds_a_dataset_that_was_published_after_the_backup(cluster, tm
     cluster.put_bytes("newer", RECORDS)
     restore_under_new_prefix(cluster, tmp_path / "backup")
     assert "newer" in cluster.list_datasets()
+
+
+@pytest.mark.parametrize("repeats_unexport", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only etcd has a removal that was deferred after the backup"))])
+def test_returning_worker_loses_its_part_of_a_removed_export_after_a_restore(start_cluster, tmp_path, repeats_unexport):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS)
+    cluster.run("export", "data", "night")
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    cluster.kill_workers_and_wait(1)
+    cluster.run("unexport", "night")
+    restore_under_new_prefix(cluster, tmp_path / "backup")
+    # It runs on each worker, after any cleanup of the registration.
+    cluster.run("export", "data", "later")
+    if repeats_unexport:
+        cluster.run("unexport", "night")
+    assert not list(cluster.list_disks(1)[0].glob("export/night/*"))
