@@ -51,29 +51,38 @@ A second such tester found faults in those fixes:
 
 | Symptom | State |
 | --- | --- |
-| A restored part was deleted, because each of the three reference workers had an unusable root, and so was not asked | Fixed: the job's end adds holders that have completed their removal. Open if there is none, or after a failover or `cancel` during the removal; a worker with a pending removal cannot tell a restore from its own original. `test_restored_export_stays_although_three_workers_had_an_unusable_root` |
+| A restored part was deleted, because each of the three reference workers had an unusable root, and so was not asked | Fixed: the job's end adds holders that have completed their removal. The next section covers the case that there is none. `test_restored_export_stays_although_three_workers_had_an_unusable_root` |
 | After a failover, an `export` that replaces a part with a pending removal is refused by the ctime of its own `_SUCCESS` | Open, no fix tried. `test_export_that_replaces_a_pending_removal_survives_a_failover` |
 | An `export` without `--replace` overwrote a restored part that its worker had kept, while another worker's removal was pending | Fixed: each worker may replace only what its own pending removal lists. `test_export_does_not_replace_a_restored_part_whose_removal_has_ended` |
 | The removal of all exports of a job waits for the reference workers of any one | Open, no fix tried. It needs a removal for each export; without the wait, a restored part is lost. `test_deferred_removal_does_not_wait_for_the_holder_of_another_export` |
 | An `export` is still refused if the pending `unexport` had another spelling, or selected by age | Open, no fix tried. `test_export_replaces_a_part_whose_removal_by_age_is_pending` |
 
-## Open: two restores in place that the ctime does not reveal
+## Restores that neither the ctime nor a reference worker revealed
 
-Both were found by reading the code. They need a restore that keeps the inodes and mtimes, and that is not also made on
-the inspected worker. The returning worker then deletes the restored part. Neither remedy below was tried.
+These were found by reading the code, and then reproduced. In each, the returning worker deleted its restored part.
 
-| Case | Remedy, and its obstacle | Expected failure |
-| --- | --- | --- |
-| The restore follows the job by less than the leader's clock is ahead | Use the worker's clock. It is down at the job's time, so its offset would have to be stored, and may change at its boot | `test_restore_in_place_survives_a_removal_by_a_leader_with_a_clock_offset` |
-| The cleanup of a `--replace` of that export is pending | Always compare the ctime. The replacement's backup and rollback change it too, so a confirmed `unexport` would leave originals | `test_restore_in_place_survives_a_removal_after_a_failed_replacement` |
+| Case | Fix |
+| --- | --- |
+| A restore in place followed the job by less than the leader's clock was ahead | The limit is no longer the job's time, but the latest ctime of a `_SUCCESS` that the worker has itself reported: at its last export, its last rollback or the job's inspection. A worker that has reported none keeps the export |
+| The cleanup of a `--replace` was pending, which turned the comparison off | It is never off. A removal waits for the worker's running rollback, whose report raises the limit only if it has changed the ctime |
+| No reference worker had completed its removal, so nobody was asked | All live ones are then asked for a copy that the job has not inspected, and up to three other workers that have completed theirs for the export |
+
+The leader's clock can only lower the limit, which protects a worker whose own clock was ahead at its last export.
+
+| Rejected | Why |
+| --- | --- |
+| The exact ctime of each directory | A job for 100 exports on 400 workers with 12 roots would exceed the size of an etcd value |
+| Comparing the ctime with the mtime of the directory | Each claim of the worker changes that mtime |
+| Measuring the worker's offset at its return | The job's leader may be gone or corrected by then |
 
 ## Cost
 
-One `statx` and about 22 bytes of the marker for each file. `unexport` of a copy, or of an export of 0.4.1, needs all
-workers. An original whose `_SUCCESS` had a `chmod` after the job stays until the next `unexport`. The ctime is compared
-with the leader's clock. It is not used while the cleanup of a replacement of that export is pending, or `_SUCCESS` has a second link, because a
-replacement's backup changes it too. A deferred removal takes one more task, and waits while the three workers that it
-may inspect are down.
+One `statx` and about 22 bytes of the marker for each file, and about 25 bytes of the ledger for each worker and each of
+its pending cleanups. `unexport` of a copy, or of an export of 0.4.1, needs all workers. A worker that misses a removal
+keeps an original until the next `unexport` if its `_SUCCESS` had a `chmod` after the worker's last export, or if the
+catalog lacks the report of that export or of a rollback. The ctime is not used while `_SUCCESS` has a second link, as
+in a replacement's backup. A deferred removal takes one more task, or up to nine if no reference worker has completed its
+own, and waits while the workers that it may inspect are down.
 
 The catalog has no record of an export of 0.4.1, and a dead worker cannot be asked, so `nodes remove` does not guard it.
 That has an expected failure.
@@ -85,3 +94,5 @@ That has an expected failure.
 `test_copy_of_an_export_is_removed_only_if_all_workers_inspect_it`.
 
 `test_export_checks.py`: the tests with `returning_worker`, `holder`, `identity` or `tar` in their names.
+
+`test_export_restores.py`, and `ExportLedgerTest`.

@@ -405,8 +405,7 @@ def test_export_does_not_replace_a_restored_part_whose_removal_has_ended(start_c
     assert read_latest_export(list(backups)) == OLD_RECORDS
 
 
-@pytest.mark.parametrize("node_count", [5, pytest.param(4, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="only a worker that has completed its removal is asked"))])
+@pytest.mark.parametrize("node_count", [4, 5])
 def test_restored_export_stays_although_three_workers_had_an_unusable_root(start_cluster, node_count):
     cluster = start_cluster(nodes=node_count, disks=1, failure_timeout="3s")
     cluster.put_bytes("data", OLD_RECORDS)

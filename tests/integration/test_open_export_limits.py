@@ -1,6 +1,5 @@
 """Expected failures for the known issues of exports."""
 
-import glob
 import os
 import shutil
 import subprocess
@@ -128,59 +127,6 @@ def test_deferred_removal_takes_an_export_that_a_rollback_has_restored(start_clu
             wait_until(lambda: (root / "night/_SUCCESS").exists(), "the rollback has ended")
             cluster.start()
             wait_until(lambda: not (root / "night").exists(), "the export is gone", 10)
-        finally:
-            cluster.stop()
-
-
-def check_restore_in_place_survives_removal(cluster, directory):
-    """Worker 1 is down, and `directory` has its part of the export `night`."""
-    backup = shutil.copytree(directory, cluster.directory / "backup")
-    cluster.run("unexport", "night", "--job-id", "removal")
-    # The kernel's timestamps lag behind the clock.
-    ctime_ns = time.time_ns() + 1_000_000
-    while (directory / "_SUCCESS").stat().st_ctime_ns <= ctime_ns:
-        shutil.copytree(backup, directory, dirs_exist_ok=True)
-    cluster.start()
-    # The first task of the job on worker 1 is its deferred removal.
-    wait_for_tasks(cluster, 1, "removal")
-    assert (directory / "_SUCCESS").exists()
-
-
-@pytest.mark.parametrize("clock_offset", ["+0d", pytest.param("+1d", marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="the ctime is compared with the leader's clock"))])
-def test_restore_in_place_survives_a_removal_by_a_leader_with_a_clock_offset(start_cluster, monkeypatch, clock_offset):
-    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
-    cluster.put_bytes("data", RECORDS)
-    cluster.run("export", "data", "night")
-    cluster.kill("coordinator", 0)
-    with monkeypatch.context() as context:
-        context.setenv("LD_PRELOAD", glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0])
-        context.setenv("FAKETIME", clock_offset)
-        context.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
-        cluster.start_process("coordinator", 0)
-    cluster.start()
-    cluster.kill_workers_and_wait(1)
-    check_restore_in_place_survives_removal(cluster, cluster.list_disks(1)[0] / "export/night")
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a pending rollback disables the check of the ctime")
-def test_restore_in_place_survives_a_removal_after_a_failed_replacement(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=2, disks=1, threads=1, failure_timeout="3s")
-    page_size = os.sysconf("SC_PAGESIZE")
-    cluster.put_bytes("data", RECORDS)
-    cluster.put_bytes("new", make_records(page_size), "--replicas", 2)
-    root = tmp_path / "root-0"
-    with mount_tmpfs(root, 16 << 20):
-        try:
-            restart_with_roots(cluster, lambda index: [tmp_path / f"root-{index}"])
-            cluster.run("export", "data", "night")
-            cluster.kill_workers_and_wait(1)
-            # The replacement has room for its records and _INCOMPLETE, but not for _SUCCESS.
-            (root / "filler").write_bytes(bytes((os.statvfs(root).f_bavail - 101) * page_size))
-            cluster.run("export", "new", "night", "--replace", expected_exit_code=None)
-            wait_until(lambda: (root / "night/_SUCCESS").exists(), "the rollback has ended")
-            (root / "filler").unlink()
-            check_restore_in_place_survives_removal(cluster, tmp_path / "root-1/night")
         finally:
             cluster.stop()
 

@@ -45,6 +45,15 @@ bool may_have_retired_any(const pb::ExportTask& replacement, const pb::ExportTas
          std::ranges::find_first_of(export_ids, task.inspected_export_ids()) != export_ids.end();
 }
 
+std::int64_t get_marker_ctime_ms(const pb::ExportCleanup& cleanup, const std::string& worker) {
+  const auto entry = cleanup.marker_ctimes_ms().find(worker);
+  return entry == cleanup.marker_ctimes_ms().end() ? 0 : entry->second;
+}
+
+void raise_marker_ctime(pb::ExportCleanup& cleanup, const std::string& worker, std::int64_t ctime_ms) {
+  if (ctime_ms > get_marker_ctime_ms(cleanup, worker)) (*cleanup.mutable_marker_ctimes_ms())[worker] = ctime_ms;
+}
+
 bool may_retry_help(const pb::TaskReport& report) {
   return report.state() == pb::TaskReport::succeeded ? !report.dataset_result().export_skip_reasons().empty()
                                                      : report.failure().cause() != pb::TaskFailure::permanent;
@@ -68,6 +77,7 @@ ExportLedger::ExportLedger(TermState& term, const Membership& membership, TaskDi
   if (entry == entries.end()) return;
   const auto ledger = parse_catalog_entry<pb::ExportLedgerRecord>(*entry);
   last_attempt_ = ledger.last_attempt();
+  marker_ctimes_ms_ = {ledger.marker_ctimes_ms().begin(), ledger.marker_ctimes_ms().end()};
   for (const auto& [worker, directories] : ledger.remaining_exports()) {
     remaining_exports_[worker] = {directories.names().begin(), directories.names().end()};
   }
@@ -119,10 +129,9 @@ RemovedExportsByWorker ExportLedger::list_removed_exports(const std::string& dir
     const pb::ExportTask& removal = cleanup.record.task();
     if (!cleanup.record.has_job_ended()) continue;
     if (removal.mode() != pb::ExportTask::unexport || removal.directory() != directory) continue;
-    // A cleanup that does not compare the ctime would delete the export with any.
-    const std::int64_t max_ctime_ms = removal.has_max_marker_ctime_ms() ? removal.max_marker_ctime_ms() : INT64_MAX;
     for (const std::uint64_t export_id : removal.inspected_export_ids()) {
-      for (const auto& entry : cleanup.workers) removed_exports[entry.first][export_id] = max_ctime_ms;
+      for (const auto& entry : cleanup.workers)
+        removed_exports[entry.first][export_id] = get_marker_ctime_ms(cleanup.record, entry.first);
     }
   }
   return removed_exports;
@@ -150,7 +159,8 @@ std::optional<std::uint64_t> ExportLedger::find_settled_attempt() const {
   return is_settled ? std::optional(last_attempt_) : std::nullopt;
 }
 
-std::uint64_t ExportLedger::begin_attempt(pb::ExportTask task, const WorkersByExportId& holders) {
+std::uint64_t ExportLedger::begin_attempt(pb::ExportTask task, const WorkersByExportId& holders,
+                                          const MarkerCtimes& inspected_ctimes_ms) {
   pb::ExportCleanup record;
   if (const auto earlier = find_running_job(task.marker().job_id()); earlier != cleanups_.end()) {
     const pb::ExportTask& earlier_task = earlier->second.record.task();
@@ -158,6 +168,7 @@ std::uint64_t ExportLedger::begin_attempt(pb::ExportTask task, const WorkersByEx
     add_distinct_ids(*task.mutable_inspected_copy_ids(), earlier_task.inspected_copy_ids());
     add_distinct_ids(*task.mutable_inspected_original_ids(), earlier_task.inspected_original_ids());
     *record.mutable_reference_workers() = earlier->second.record.reference_workers();
+    *record.mutable_marker_ctimes_ms() = earlier->second.record.marker_ctimes_ms();
     task.set_has_begun_publication(earlier_task.has_begun_publication());
     cleanups_.erase(earlier);
   } else if (cleanups_.size() >= kMaxCleanupCount) {
@@ -179,16 +190,16 @@ std::uint64_t ExportLedger::begin_attempt(pb::ExportTask task, const WorkersByEx
         *names.Add() = worker;
     }
   }
-  // The backup of a replacement changes the ctime of its export, and so does the revocation that restores it.
-  const bool may_have_backup =
-      may_have_retired_any(task, task) || std::ranges::any_of(cleanups_, [&](const auto& entry) {
-        return may_have_retired_any(entry.second.record.task(), task);
-      });
+  if (!task.inspected_export_ids().empty()) {
+    // A worker's clock may have been ahead, and been set back since.
+    for (const auto& [worker, ctime_ms] : marker_ctimes_ms_)
+      raise_marker_ctime(record, worker, std::min(ctime_ms, term_.environment.get_unix_ms()));
+    for (const auto& [worker, ctime_ms] : inspected_ctimes_ms) raise_marker_ctime(record, worker, ctime_ms);
+  }
   Cleanup& cleanup = cleanups_[attempt] = {std::move(record), {}, holders};
   pb::ExportTask& revocation = *cleanup.record.mutable_task() = task;
   revocation.set_step(task.mode() == pb::ExportTask::unexport ? pb::ExportTask::remove : pb::ExportTask::revoke);
   revocation.mutable_marker()->set_attempt(attempt + 1);
-  if (!may_have_backup) revocation.set_max_marker_ctime_ms(term_.environment.get_unix_ms());
   for (const auto& entry : membership_.get_workers()) cleanup.workers[entry.first];
   stage_record();
   term_.catalog.commit();
@@ -233,6 +244,12 @@ void ExportLedger::stage_success(const std::string& job_id, const std::set<std::
     if (part_id != 0 && completed_workers.contains(worker)) part_ids.insert(part_id);
   }
   task.mutable_removed_part_ids()->Assign(part_ids.begin(), part_ids.end());
+}
+
+void ExportLedger::set_marker_ctimes(const MarkerCtimes& ctimes_ms) {
+  // A maximum would stay in the future after the correction of a clock that was ahead.
+  for (const auto& [worker, ctime_ms] : ctimes_ms) marker_ctimes_ms_[worker] = ctime_ms;
+  has_changed_ = true;
 }
 
 void ExportLedger::stage_job_end(const std::string& job_id) {
@@ -283,13 +300,25 @@ void ExportLedger::start_task(std::uint64_t attempt, const std::string& worker) 
   if (!cleanup.record.has_job_ended() || progress.task_id || term_.get_seconds() < progress.start_seconds) return;
   if (!membership_.get_workers().at(worker).is_live) return;
   if (cleanup.record.task().step() != pb::ExportTask::remove) return start_cleanup(attempt, worker);
+  // An earlier revocation may be changing the ctime of the export.
+  const bool awaits_rollback = std::any_of(cleanups_.begin(), cleanups_.find(attempt), [&](const auto& entry) {
+    const Cleanup& earlier = entry.second;
+    return earlier.record.task().step() == pb::ExportTask::revoke && earlier.workers.contains(worker) &&
+           earlier.workers.at(worker).task_id && may_have_retired_any(earlier.record.task(), cleanup.record.task());
+  });
+  if (awaits_rollback) return;
   // A restore that skips equal files, as rsync does, leaves no trace on `worker`, so reference workers are asked first.
   const auto is_inspected = [&](const std::string& name) { return progress.inspected_workers.contains(name); };
   std::string reference_worker;
   for (const auto& [export_id, workers] : cleanup.record.reference_workers()) {
     std::vector<std::string> names = list_reference_workers(cleanup, workers);
-    if (names.empty() || std::ranges::any_of(names, is_inspected)) continue;
+    // One that has run its cleanup answers for all.
+    const auto is_pending = [&](const std::string& name) { return cleanup.workers.contains(name); };
+    const bool needs_all = std::ranges::any_of(names, is_pending);
+    const bool has_answer = std::erase_if(names, is_inspected) > 0;
+    if (names.empty() || (has_answer && !needs_all)) continue;
     std::erase_if(names, [&](const std::string& name) { return !membership_.get_workers().at(name).is_live; });
+    if (names.empty() && has_answer) continue;
     // The answers so far will be outdated when one of them returns.
     if (names.empty()) return progress.inspected_workers.clear();
     reference_worker = names[progress.retry_count % names.size()];
@@ -298,28 +327,39 @@ void ExportLedger::start_task(std::uint64_t attempt, const std::string& worker) 
   pb::ExportTask inspection = cleanup.record.task();
   inspection.set_mode(pb::ExportTask::unexport);
   inspection.set_step(pb::ExportTask::inspect);
-  progress.task_id = tasks_.start_task(
-      term_.environment.generate_id(), reference_worker, make_task_spec(std::move(inspection)),
-      std::bind_front(&ExportLedger::handle_reference_report, this, attempt, worker, reference_worker));
+  progress.task_id =
+      tasks_.start_task(term_.environment.generate_id(), reference_worker, make_task_spec(std::move(inspection)),
+                        std::bind_front(&ExportLedger::handle_reference_report, this, attempt, worker, reference_worker,
+                                        cleanup.workers.contains(reference_worker)));
 }
 
 std::vector<std::string> ExportLedger::list_reference_workers(const Cleanup& cleanup,
                                                               const pb::ExportCleanup::Workers& workers) const {
   std::vector<std::string> names(workers.names().begin(), workers.names().end());
-  std::erase_if(names, [&](const std::string& name) {
-    return !membership_.get_workers().contains(name) || cleanup.workers.contains(name);
-  });
+  std::erase_if(names, [&](const std::string& name) { return !membership_.get_workers().contains(name); });
+  const auto is_pending = [&](const std::string& name) { return cleanup.workers.contains(name); };
+  if (!std::ranges::all_of(names, is_pending)) {
+    std::erase_if(names, is_pending);
+    return names;
+  }
+  const std::size_t max_count = names.size() + kMaxReferenceWorkerCount;
+  for (const auto& [name, worker] : membership_.get_workers()) {
+    if (names.size() < max_count && worker.is_live && !is_pending(name)) names.push_back(name);
+  }
   return names;
 }
 
 void ExportLedger::handle_reference_report(std::uint64_t attempt, const std::string& worker,
-                                           const std::string& reference_worker, const pb::TaskReport& report) {
+                                           const std::string& reference_worker, bool has_pending_cleanup,
+                                           const pb::TaskReport& report) {
   if (report.state() == pb::TaskReport::running) return;
   Progress& progress = cleanups_.at(attempt).workers.at(worker);
   const bool is_live = membership_.get_workers().contains(worker) && membership_.get_workers().at(worker).is_live;
   progress.inspected_workers.insert(reference_worker);
-  progress.restored_export_ids.insert(report.dataset_result().export_ids().begin(),
-                                      report.dataset_result().export_ids().end());
+  // A worker with a pending cleanup may still have what the job has found, but no other copy.
+  const pb::DatasetTaskResult& result = report.dataset_result();
+  const auto& export_ids = has_pending_cleanup ? result.uninspected_copy_export_ids() : result.export_ids();
+  progress.restored_export_ids.insert(export_ids.begin(), export_ids.end());
   progress.task_id.reset();
   tasks_.release_task(report.task_id());
   // An unusable root on each reference worker must not delay the cleanup for good.
@@ -340,6 +380,7 @@ void ExportLedger::start_cleanup(std::uint64_t attempt, const std::string& worke
   const pb::ExportTask& stored_task = cleanups_.at(attempt).record.task();
   Progress& progress = cleanups_.at(attempt).workers.at(worker);
   pb::ExportTask task = stored_task;
+  task.set_max_marker_ctime_ms(get_marker_ctime_ms(cleanups_.at(attempt).record, worker));
   task.clear_inspected_export_ids();
   for (const std::uint64_t export_id : stored_task.inspected_export_ids()) {
     if (progress.restored_export_ids.contains(export_id)) {
@@ -356,20 +397,38 @@ void ExportLedger::start_cleanup(std::uint64_t attempt, const std::string& worke
 void ExportLedger::handle_report(std::uint64_t attempt, const std::string& worker, const pb::TaskReport& report) {
   if (report.state() == pb::TaskReport::running) return;
   tasks_.release_task(report.task_id());
+  const auto& ctimes_ms = report.dataset_result().export_marker_ctimes_ms();
+  if (!ctimes_ms.empty() && cleanups_.at(attempt).record.task().step() == pb::ExportTask::revoke)
+    record_rollback(attempt, worker, std::ranges::max(ctimes_ms));
   std::map<std::string, Progress>& workers = cleanups_.at(attempt).workers;
   if (may_retry_help(report)) return schedule_retry(workers.at(worker));
   workers.erase(worker);
   has_changed_ = true;
 }
 
+// The cleanup of an earlier job gets no new ctime, because the replacement may have found a restored export.
+void ExportLedger::record_rollback(std::uint64_t attempt, const std::string& worker, std::int64_t ctime_ms) {
+  set_marker_ctimes({{worker, ctime_ms}});
+  for (auto& [later_attempt, cleanup] : cleanups_) {
+    if (later_attempt > attempt && may_have_retired_any(cleanups_.at(attempt).record.task(), cleanup.record.task()))
+      raise_marker_ctime(cleanup.record, worker, ctime_ms);
+  }
+}
+
 void ExportLedger::stage_record() {
   std::erase_if(cleanups_, [](const auto& entry) { return entry.second.workers.empty(); });
   pb::ExportLedgerRecord ledger;
   ledger.set_last_attempt(last_attempt_);
-  for (const auto& [attempt, cleanup] : cleanups_) {
+  for (auto& [attempt, cleanup] : cleanups_) {
+    auto& ctimes_ms = *cleanup.record.mutable_marker_ctimes_ms();
+    for (auto entry = ctimes_ms.begin(); entry != ctimes_ms.end();)
+      entry = cleanup.workers.contains(entry->first) ? std::next(entry) : ctimes_ms.erase(entry);
     pb::ExportCleanup& record = *ledger.add_cleanups() = cleanup.record;
     for (const auto& entry : cleanup.workers) record.add_workers(entry.first);
   }
+  std::erase_if(marker_ctimes_ms_,
+                [this](const auto& entry) { return !membership_.get_workers().contains(entry.first); });
+  ledger.mutable_marker_ctimes_ms()->insert(marker_ctimes_ms_.begin(), marker_ctimes_ms_.end());
   std::erase_if(remaining_exports_, [](const auto& entry) { return entry.second.empty(); });
   for (const auto& [worker, directories] : remaining_exports_) {
     (*ledger.mutable_remaining_exports())[worker].mutable_names()->Assign(directories.begin(), directories.end());

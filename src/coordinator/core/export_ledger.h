@@ -15,6 +15,8 @@ namespace pipesort::coordinator {
 inline std::uint64_t get_id_of_copies(std::uint64_t export_id) { return ~export_id; }
 
 using WorkersByExportId = std::map<std::uint64_t, std::set<std::string>>;
+// The ctime of a _SUCCESS by worker, in Unix milliseconds of the clock of its file system.
+using MarkerCtimes = std::map<std::string, std::int64_t>;
 using RemovedExportsByWorker = std::map<std::string, std::map<std::uint64_t, std::int64_t>>;
 
 // Returns a task that runs `step` on every export below the roots of a worker.
@@ -54,7 +56,8 @@ class ExportLedger {
 
   // Commits an attempt of the job in `task.marker`, and returns a number above those of all earlier attempts.
   // `holders` are the workers on which it has found each export.
-  std::uint64_t begin_attempt(pb::ExportTask task, const WorkersByExportId& holders = {});
+  std::uint64_t begin_attempt(pb::ExportTask task, const WorkersByExportId& holders = {},
+                              const MarkerCtimes& inspected_ctimes_ms = {});
   // Commits that the job's attempt may move the old export and write _SUCCESS from now on. A catalog that lacks this
   // commit takes that _SUCCESS for confirmed.
   void begin_publication(const std::string& job_id);
@@ -62,6 +65,8 @@ class ExportLedger {
   // each of their roots.
   void stage_success(const std::string& job_id, const std::set<std::string>& completed_workers,
                      const ExportParts& inspected_parts = {});
+  // Records the _SUCCESS that each worker has just written. The cleanups of later jobs keep any with a later ctime.
+  void set_marker_ctimes(const MarkerCtimes& ctimes_ms);
   // Starts the cleanup after the commit. Ignores a job without an attempt.
   void stage_job_end(const std::string& job_id);
 
@@ -96,14 +101,16 @@ class ExportLedger {
 
   std::map<std::uint64_t, Cleanup>::iterator find_running_job(const std::string& job_id);
   void start_task(std::uint64_t attempt, const std::string& worker);
-  // Returns the reference workers of `workers` that are still members, and have run their own cleanup.
+  // Returns the members of `workers` that have run their own cleanup. If there is none, returns the other members of
+  // `workers`, and some workers that have run it.
   std::vector<std::string> list_reference_workers(const Cleanup& cleanup,
                                                   const pb::ExportCleanup::Workers& workers) const;
   void handle_reference_report(std::uint64_t attempt, const std::string& worker, const std::string& reference_worker,
-                               const pb::TaskReport& report);
+                               bool has_pending_cleanup, const pb::TaskReport& report);
   void schedule_retry(Progress& progress) const;
   void start_cleanup(std::uint64_t attempt, const std::string& worker);
   void handle_report(std::uint64_t attempt, const std::string& worker, const pb::TaskReport& report);
+  void record_rollback(std::uint64_t attempt, const std::string& worker, std::int64_t ctime_ms);
   void stage_record();
 
   TermState& term_;
@@ -114,6 +121,7 @@ class ExportLedger {
   // By the number of the job's last attempt.
   std::map<std::uint64_t, Cleanup> cleanups_;
   std::map<std::string, std::set<std::string>> remaining_exports_;
+  MarkerCtimes marker_ctimes_ms_;
   bool has_changed_ = false;
 };
 

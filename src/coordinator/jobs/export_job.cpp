@@ -197,6 +197,7 @@ class ExportJob final : public Job {
                                                     task_.directory(), fmt::join(holders, ", ")));
     }
     ledger_.stage_success(context_.get_job_id(), list_completed_workers(outcomes), inspected_parts_);
+    ledger_.set_marker_ctimes(list_marker_ctimes(outcomes));
     ledger_.get_holders().stage_export(task_, list_export_parts(outcomes));
     context_.succeed();
   }

@@ -73,7 +73,7 @@ void begin_export_attempt(ExportLedger& ledger, const TaskOutcomes& outcomes, pb
   // A directory without files is less likely to be restored, so it counts only for an export that has no other.
   holders.merge(marker_holders);
   task.mutable_inspected_original_ids()->Assign(original_ids.begin(), original_ids.end());
-  task.mutable_marker()->set_attempt(ledger.begin_attempt(task, holders));
+  task.mutable_marker()->set_attempt(ledger.begin_attempt(task, holders, list_marker_ctimes(outcomes)));
 }
 
 void refuse_imported_export_files(JobContext& context, const pb::ExportTask& task, const TaskOutcomes& outcomes) {
@@ -106,6 +106,15 @@ ExportParts list_export_parts(const TaskOutcomes& outcomes) {
       parts.emplace(worker, part_id);
   }
   return parts;
+}
+
+MarkerCtimes list_marker_ctimes(const TaskOutcomes& outcomes) {
+  MarkerCtimes ctimes_ms;
+  for (const auto& [worker, outcome] : outcomes) {
+    const auto& worker_ctimes_ms = outcome.report.dataset_result().export_marker_ctimes_ms();
+    if (!worker_ctimes_ms.empty()) ctimes_ms[worker] = std::ranges::max(worker_ctimes_ms);
+  }
+  return ctimes_ms;
 }
 
 std::set<std::string> list_completed_workers(const TaskOutcomes& outcomes) {

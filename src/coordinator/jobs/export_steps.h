@@ -22,6 +22,9 @@ void refuse_imported_export_files(JobContext& context, const pb::ExportTask& tas
 // `outcomes` are those of the step inspect or complete.
 ExportParts list_export_parts(const TaskOutcomes& outcomes);
 
+// Returns the latest ctime of a _SUCCESS that each worker has reported.
+MarkerCtimes list_marker_ctimes(const TaskOutcomes& outcomes);
+
 // Returns the workers whose task has succeeded below each of their roots.
 std::set<std::string> list_completed_workers(const TaskOutcomes& outcomes);
 

@@ -206,8 +206,11 @@ pb::DatasetTaskResult ExportDirectory::inspect() const {
     }
     result.add_export_ids(get_export_id(*marker));
     result.add_export_part_ids(get_export_part_id(*marker));
+    if (const auto ctime_ms = find_marker_ctime_ms(path_)) result.add_export_marker_ctimes_ms(*ctime_ms);
     if (const auto copy_id = find_current_copy_id(path_, *marker)) {
       result.add_export_copy_ids(*copy_id);
+      if (std::ranges::count(task_->inspected_copy_ids(), *copy_id) == 0)
+        result.add_uninspected_copy_export_ids(get_export_id(*marker));
     } else {
       result.add_export_original_ids(get_export_id(*marker));
     }
@@ -495,6 +498,7 @@ pb::DatasetTaskResult ExportDirectory::complete() const {
   release();
   pb::DatasetTaskResult result;
   result.add_export_ids(get_export_id(marker));
+  if (const auto ctime_ms = find_marker_ctime_ms(path_)) result.add_export_marker_ctimes_ms(*ctime_ms);
   if (!marker.file_names().empty()) result.add_export_part_ids(get_export_part_id(marker));
   return result;
 }

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "io/file.h"
 #include "io/file_system.h"
 #include "io/io_error.h"
 #include "storage/files/export_file_name.h"
@@ -81,6 +82,12 @@ bool has_original_mtimes(const fs::path& directory, const pb::ExportMarker& mark
   if (original.mtime_fingerprint() == 0) return true;
   const std::uint64_t fingerprint = read_export_identity(directory, marker).mtime_fingerprint();
   return fingerprint == original.mtime_fingerprint() || fingerprint == original.truncated_mtime_fingerprint();
+}
+
+std::optional<std::int64_t> find_marker_ctime_ms(const fs::path& directory) {
+  struct stat status {};
+  if (io::get_file_system().stat(directory / kCompleteMarkerName, status) != 0) return std::nullopt;
+  return io::convert_status(status).ctime_ns / 1'000'000;
 }
 
 // The backup of an interrupted replacement has a second link, whose creation has changed the ctime.

@@ -18,6 +18,9 @@ std::optional<std::uint64_t> find_copy_id(const std::filesystem::path& directory
 // Accepts mtimes that were truncated to seconds, and a marker without an identity.
 bool has_original_mtimes(const std::filesystem::path& directory, const pb::ExportMarker& marker);
 
+// Returns nothing if _SUCCESS cannot be accessed. Does not throw.
+std::optional<std::int64_t> find_marker_ctime_ms(const std::filesystem::path& directory);
+
 // Returns whether _SUCCESS may have been overwritten in place after `unix_ms`. That preserves the identity.
 bool may_be_restored_since(const std::filesystem::path& directory, std::int64_t unix_ms);
 

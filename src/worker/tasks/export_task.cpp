@@ -7,6 +7,7 @@
 #include "storage/files/file_store.h"
 #include "storage/files/root_calls.h"
 #include "util/utf8.h"
+#include "worker/tasks/export_identity.h"
 #include "worker/tasks/export_search.h"
 #include "worker/tasks/export_writer.h"
 #include "worker/tasks/root_disks.h"
@@ -306,9 +307,13 @@ class ExportStep {
   void clear_directories(void (ExportDirectory::*clear)() const, bool removes_directory) {
     visit_directories([clear, removes_directory, roots = calls_.share_roots()](const ExportDirectory& directory) {
       const fs::path& path = directory.get_path();
+      pb::DatasetTaskResult result;
       try {
-        if (!io::is_present(path)) return pb::DatasetTaskResult();
+        if (!io::is_present(path)) return result;
+        const std::optional<std::int64_t> earlier_ctime_ms = find_marker_ctime_ms(path);
         (directory.*clear)();
+        if (const auto ctime_ms = find_marker_ctime_ms(path); ctime_ms && ctime_ms != earlier_ctime_ms)
+          result.add_export_marker_ctimes_ms(*ctime_ms);
         // This keeps a directory that is not empty.
         if (removes_directory && std::ranges::count(*roots, path) == 0) io::get_file_system().rmdir(path);
       } catch (const SupersededError& error) {
@@ -317,7 +322,7 @@ class ExportStep {
       } catch (const RefusedError&) {
         // The contents are not this job's.
       }
-      return pb::DatasetTaskResult();
+      return result;
     });
   }
 

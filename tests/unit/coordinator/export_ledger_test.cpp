@@ -61,26 +61,29 @@ TEST_F(ExportLedgerTest, StoredRevocationThatNamesItsJobRevokesItsAttempt) {
   EXPECT_THAT(load_ledger().list_unsuccessful_attempts(), testing::ElementsAre(7));
 }
 
-TEST_F(ExportLedgerTest, OnlyAPendingBackupOfTheSameExportDisablesTheComparisonOfItsCtime) {
-  for (const std::uint64_t export_id : {5, 6}) {
-    pb::ExportLedgerRecord record;
-    pb::ExportCleanup& cleanup = *record.add_cleanups();
-    cleanup.add_workers("down");
-    cleanup.mutable_task()->set_step(pb::ExportTask::revoke);
-    cleanup.mutable_task()->set_has_begun_publication(true);
-    cleanup.mutable_task()->add_inspected_export_ids(5);
-    cleanup.mutable_task()->add_unsuccessful_attempts(7);
-    cleanup.mutable_task()->mutable_marker()->set_attempt(8);
-    cluster_.store.entries[kExportLedgerKey] = record.SerializeAsString();
-    pb::ExportTask task = task_;
-    task.add_unsuccessful_attempts(7);
-    task.add_inspected_export_ids(export_id);
+TEST_F(ExportLedgerTest, RemovalAcceptsOnlyACtimeThatItsWorkerHasReportedBeforeTheJob) {
+  task_.set_mode(pb::ExportTask::unexport);
+  task_.set_directory("night");
+  ExportLedger ledger = load_ledger();
+  ledger.set_marker_ctimes({{"down", 90}});
+  // The worker's clock has been corrected.
+  ledger.set_marker_ctimes({{"down", 50}});
+  ledger.begin_attempt(task_, /*holders=*/{}, {{"other", 60}});
+  ledger.stage_job_end("job");
+  ledger.set_marker_ctimes({{"down", 70}});
+  term_.catalog.commit();
+  const RemovedExportsByWorker expected_exports = {{"down", {{kOldExportId, 50}}}};
+  EXPECT_EQ(load_ledger().list_removed_exports("night"), expected_exports);
+}
 
-    load_ledger().begin_attempt(task);
-    ASSERT_TRUE(record.ParseFromString(cluster_.store.entries[kExportLedgerKey]));
-    ASSERT_EQ(record.cleanups_size(), 2);
-    EXPECT_EQ(record.cleanups(1).task().has_max_marker_ctime_ms(), export_id != 5);
-  }
+TEST_F(ExportLedgerTest, RemovalAcceptsNoCtimeOfAWorkerThatHasReportedNone) {
+  task_.set_mode(pb::ExportTask::unexport);
+  task_.set_directory("night");
+  ExportLedger ledger = load_ledger();
+  ledger.begin_attempt(task_);
+  ledger.stage_job_end("job");
+  const RemovedExportsByWorker expected_exports = {{"down", {{kOldExportId, 0}}}};
+  EXPECT_EQ(ledger.list_removed_exports("night"), expected_exports);
 }
 
 TEST_F(ExportLedgerTest, MigrationAuthorizesNoDeletionForAStoredRemovalThatNamesItsJob) {
