@@ -11,8 +11,10 @@ showed `SURVIVES` 1, and no repair replaced the file. The loss of the copy then 
 lost while they differ. Recording the change in the `DamageLog` was tried first: a file whose content had been restored
 then stayed lost, which `test_whole_reads_of_a_tmpfs_file_succeed_only_with_the_imported_records` forbids.
 
-**Open.** A restart makes the worker forget the change until the next read, which still fails or uses the copy. Reading all
-tmpfs files in the first confirmation after a restart was rejected without an attempt, because `ls` waits for that check.
+**Open.** A restart makes the worker forget the change until the next read, which still fails or uses the copy. Loading the
+checksums in each confirmation was tried. It passed the expected failure, but the first `ls` after a restart took 1.9 s instead
+of 0.03 s for 3 GB. Beyond the cache's 256 files or 32 GiB, each `ls` and each periodic check would read everything. Storing
+the change needs a new file on the worker's disks, and was not tried. No read returns the changed records either way.
 
 **Cost.** Each confirmation of a changed file reads those blocks, or the whole file if its checksums are not in memory.
 

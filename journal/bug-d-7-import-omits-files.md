@@ -38,7 +38,13 @@ worker that is down.
 
 One more commit for each import. Another machine can take over a name only after `failure_timeout`. An unmounted file
 system that is near none of the worker's disks still looks empty if its mount point lies below the root, or if the
-worker has never seen it. Mounts below a root were left out, because snapshots and automounts there come and go.
+worker has never seen it. A volume that was never seen leaves no trace.
+
+Remembering the mounts below a root was rejected without a trial, because no rule is right for them. A site that mounts each
+night's delivery at one of `ROOT/a` and `ROOT/b` shows the worker exactly what the expected failure
+`test_unmounted_volume_below_a_root_is_no_empty_directory` does: an empty directory that was a mount point with input. Its
+imports are correct, and 0.4.1 accepts them. Only the user knows the difference, and states it with `--expect-files`, or by
+making each volume a root.
 
 ## Tests
 

@@ -17,7 +17,8 @@ An independent tester of the core, which is a model, found that RDW records of 5
 chain meets a word at every offset that it can reach, which counted as no evidence. Weighing it against the offsets between
 its words was tried and undone: a tester of that fix showed that it refused valid records of repeated groups that begin with a
 little-endian constant such as 4096, whose bytes are those of a descriptor word. Exempting records with further zero bytes
-would still refuse such a constant before text. The case stays open, as an expected failure in test_record_formats.py.
+would still refuse such a constant before text. No rule can be right for both: RDW records of 16 bytes, which begin with
+`00 10 00 00`, are byte for byte the groups of a little-endian 4096 and 12 further bytes. The case stays open, as an expected failure in test_record_formats.py.
 
 **Cost.** None that was measured; only the head of a file is read.
 

@@ -22,15 +22,16 @@ but a sample verifies its blocks, and a mismatch counts as a changed file, so an
 hashes, and after a restart or an eviction reads the file again and compares the fingerprint. A repeated import compares
 it too. `--shared --parity` stores it apart from the metadata, because only some workers may see the tmpfs.
 
-**Still open.** A sparse file that is larger than its tmpfs is not hashed, which could take days. That has an
-expected failure. A worker that sees a tmpfs
-through NFS cannot recognize it.
+A sparse file that is larger than its tmpfs was at first not hashed, because that could take days. The scan now skips holes
+with `SEEK_DATA`. It leaves out chunks of zeros, allocated or not, because a read through a mapping fills a hole.
+
+**Limit.** A worker that sees a tmpfs through NFS or FUSE cannot recognize it.
 
 **Cost.** Each listing reads the files on a tmpfs once, and calls `statfs` for every file. Their reads are extended to whole
 blocks and hashed. The cache takes up to 8 MiB beside the files in use, and beyond 256 files or 32 GiB a job reads each twice.
 
 **Tests.** Those of tmpfs files and mappings in `test_source_files.py`. The tests of a change between a sort's two reads and
-of a wrong sample have a sparse trailer, so that they still reach those paths.
+of a wrong sample read their files through FUSE, so that they still reach those paths.
 `test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided` had relied on the bug: it imported
 low keys, and sorted the keys that replaced them. It now imports the final keys, and has low ones only while the sort
 samples.

@@ -6,7 +6,7 @@
 
 **Cause.** The worker chose the roots to check by the text of the pattern.
 
-**Fix.** It checks the roots that the walk has entered. A mount point below a root is still not checked, which was not tried.
+**Fix.** It checks the roots that the walk has entered. A mount point below a root is [still not checked](bug-d-7-import-omits-files.md#cost).
 
 **Cost.** One path resolution for each directory of the walk.
 

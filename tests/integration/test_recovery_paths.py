@@ -6,6 +6,7 @@ from contextlib import ExitStack, closing
 import numpy
 import pytest
 from harness.corruption import corrupt_runs, create_mapped_file
+from harness.mounts import mount_bindfs, requires_fuse
 from harness.network import COORDINATORS, Network
 from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records, split_records
 from harness.small_disks import mount_tmpfs, resize_disk
@@ -192,11 +193,20 @@ def mount_small_disk():
 
 @pytest.fixture
 def map_file(mount_small_disk):
-    """create_mapped_file, whose mappings are closed before the unmounting, also if the test fails."""
+    """Like create_mapped_file, for a file that a FUSE mount shows at `path`. It gets no block checksums there."""
+
+    def create(path, data):
+        backing_directory = path.parent.with_name("backing")
+        backing_directory.mkdir()
+        mapping = teardown.enter_context(create_mapped_file(backing_directory / path.name, data))
+        teardown.enter_context(mount_bindfs(backing_directory, path.parent))
+        return mapping
+
     with ExitStack() as teardown:
-        yield lambda *arguments: teardown.enter_context(create_mapped_file(*arguments))
+        yield create
 
 
+@requires_fuse
 def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_small_disk, map_file, cluster, tmp_path):
     """The sample sees only low keys. The files then get their keys back, so one worker receives nearly all records."""
     disk_bytes = 26_000_000
@@ -210,13 +220,11 @@ def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_smal
     records = make_records(len(RECORDS) // 100)
     sampled_records = split_records(records).copy()
     sampled_records[:, :3] = 0
-    # A file that is larger than its tmpfs has no block checksums, which would show the change.
-    trailer_size = 2**50
     mappings = [
-        map_file(tmp_path / f"import-{index}" / "part", part.tobytes(), trailer_size)
+        map_file(tmp_path / f"import-{index}" / "volume" / "part", part.tobytes())
         for index, part in enumerate(numpy.split(split_records(records), WORKER_COUNT))
     ]
-    cluster.run("import", "input", "--glob", "part", "--trailer-bytes", trailer_size)
+    cluster.run("import", "input", "--glob", "volume/part")
     for mapping, part in zip(mappings, numpy.split(sampled_records, WORKER_COUNT)):
         mapping[:] = part.tobytes()
     cluster.throttle_workers(DISK_BANDWIDTH)

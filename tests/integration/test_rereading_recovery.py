@@ -4,6 +4,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 from harness.corruption import corrupt_file, create_mapped_file
+from harness.mounts import mount_bindfs, requires_fuse
 from harness.network import Network
 from harness.program import EXIT_FAILED
 from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records
@@ -118,24 +119,24 @@ def test_replica_that_is_corrupted_after_its_first_read_is_not_used(cluster):
     assert counters["bad_replica"] == 1 and counters["bytes_fetched"] > 0
 
 
+@requires_fuse
 def test_imported_file_that_changes_with_the_same_timestamps_after_its_first_read_fails_the_job(cluster):
     old_part, new_part = (make_records(len(RECORDS) // 100 // WORKER_COUNT, seed=seed) for seed in range(2))
-    # A file that is larger than its tmpfs has no block checksums, which would show the change first.
-    trailer_size = 2**50
     with ExitStack() as stack:
-        mappings = [
-            stack.enter_context(create_mapped_file(disk / "import" / "part", old_part, trailer_size))
-            for index in range(WORKER_COUNT)
-            for disk in cluster.list_disks(index)
-        ]
-        cluster.run("import", "input", "--glob", "part", "--trailer-bytes", trailer_size)
+        mappings = []
+        for disk in (disk for index in range(WORKER_COUNT) for disk in cluster.list_disks(index)):
+            (disk / "backing").mkdir()
+            mappings.append(stack.enter_context(create_mapped_file(disk / "backing" / "part", old_part)))
+            # FUSE hides the tmpfs, so the file gets no block checksums, which would show the change first.
+            stack.enter_context(mount_bindfs(disk / "backing", disk / "import" / "volume"))
+        cluster.run("import", "input", "--glob", "volume/part")
         cluster.throttle_workers(SLOW_BANDWIDTH)
         cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--exchange", "deferred", "--detach")
         cluster.wait_for_status(JOB_ID, lambda status: status["phase"] == "merge", "the first pass has ended")
         for mapping in mappings:
             mapping[:] = new_part
-    cluster.throttle_workers("1GB/s")
-    stderr = cluster.run("wait", JOB_ID, expected_exit_code=EXIT_FAILED).stderr
+        cluster.throttle_workers("1GB/s")
+        stderr = cluster.run("wait", JOB_ID, expected_exit_code=EXIT_FAILED).stderr
     assert "differ between their first and second read" in stderr and "output" not in cluster.list_datasets()
 
 

@@ -1,6 +1,6 @@
 """What a dataset knows about the user's files that it was loaded from."""
 
-import shutil
+import mmap
 import subprocess
 from pathlib import Path
 
@@ -133,15 +133,25 @@ def test_repeated_import_notices_a_write_through_a_mapping(start_cluster, option
         assert_same_records(cluster.get_bytes("input"), mapping[:])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that exceeds its tmpfs is not hashed")
-def test_repeated_import_notices_a_mapped_write_to_a_sparse_file(start_cluster):
+@pytest.mark.parametrize("offset", [5000, 9_000_000], ids=["data", "hole"])
+def test_mapped_write_to_a_sparse_file_that_exceeds_its_tmpfs_is_noticed(start_cluster, offset):
     cluster = start_cluster(nodes=1, disks=1)
     root = cluster.list_disks(0)[0] / "import"
     if subprocess.check_output(["stat", "-f", "-c", "%T", root], text=True).strip() != "tmpfs":
         pytest.skip("the import root is not on a tmpfs")
-    trailer_size = shutil.disk_usage(root).total
-    arguments = ["import", "input", "--glob", "part", "--trailer-bytes", trailer_size, "--job-id", "nightly"]
-    with create_mapped_file(root / "part", RECORDS, trailer_size) as mapping:
-        cluster.run(*arguments)
-        mapping[5000] ^= 1
-        assert cluster.run(*arguments, expected_exit_code=None).exit_code != 0
+    records = RECORDS[:10_000] + bytes(20_000_000)
+    trailer_size = 2**50
+    arguments = ["import", "input", "--glob", "part", "--trailer-bytes", trailer_size, "--record-format", "binary"]
+    arguments += ["--job-id", "nightly"]
+    with open(root / "part", "w+b") as file:
+        file.truncate(len(records) + trailer_size)
+        with mmap.mmap(file.fileno(), len(records)) as mapping:
+            mapping[:10_000] = records[:10_000]
+            cluster.run(*arguments)
+            # A read fault allocates the page of a hole, and lets the write change no timestamp.
+            assert mapping[offset] == records[offset]
+            cluster.restart("worker", 0)
+            assert_same_records(cluster.get_bytes("input"), records)
+            mapping[offset] ^= 1
+            assert "has changed" in cluster.run("get", "input", "-", expected_exit_code=EXIT_FAILED).stderr
+            assert cluster.run(*arguments, expected_exit_code=None).exit_code != 0

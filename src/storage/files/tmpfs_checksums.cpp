@@ -19,8 +19,8 @@ namespace {
 constexpr std::size_t kMaxEntryCount = 256;
 // Their checksums take 8 MiB.
 constexpr std::uint64_t kMaxTotalFileSize = 32 * kGiB;
-// So little that a call stays far below io_timeout.
-constexpr std::uint64_t kBytesPerCall = 4 * kMiB;
+// So little that the call that reads it stays far below io_timeout.
+constexpr std::uint64_t kChunkSize = 4 * kMiB;
 
 std::uint32_t hash_block(Bytes block) {
   // The processor overlaps the hashing of consecutive pieces.
@@ -28,10 +28,22 @@ std::uint32_t hash_block(Bytes block) {
   return record::compute_content_hash(block, std::gcd(block.size(), kMaxPieceSize), /*first_ordinal=*/0);
 }
 
-BlockHashes read_hashes(io::File& file, std::uint64_t start, std::uint64_t end) {
+std::uint32_t get_zero_block_hash() {
+  static const std::uint32_t kHash = hash_block(std::vector<std::byte>(kChecksumBlockSize));
+  return kHash;
+}
+
+// Returns the offset of the first chunk from `start` on that is no hole, or else of the last chunk.
+std::uint64_t skip_holes(const io::File& file, std::uint64_t start, std::uint64_t file_size) {
+  const off_t offset = io::get_file_system().lseek(file.get_descriptor(), static_cast<off_t>(start), SEEK_DATA);
+  if (offset < 0 && errno != ENXIO) io::throw_errno("seek in", file.get_path());
+  return round_down(std::min(offset < 0 ? UINT64_MAX : static_cast<std::uint64_t>(offset), file_size - 1), kChunkSize);
+}
+
+std::vector<std::uint32_t> read_hashes(io::File& file, std::uint64_t start, std::uint64_t end) {
   alignas(kIoAlignment) std::array<std::byte, kChecksumBlockSize> block{};
   const std::array<MutableBytes, 1> spans = {block};
-  BlockHashes hashes;
+  std::vector<std::uint32_t> hashes;
   for (std::uint64_t offset = start; offset < end; offset += block.size()) {
     const std::size_t size = std::min<std::uint64_t>(block.size(), end - offset);
     if (file.transfer(io::IoDirection::kRead, offset, spans) != size) {
@@ -44,7 +56,9 @@ BlockHashes read_hashes(io::File& file, std::uint64_t start, std::uint64_t end) 
 
 void verify_block_hash(const pb::ImportedFile& file, const BlockHashes& hashes, std::uint64_t offset,
                        std::uint32_t hash) {
-  if (hash == hashes.at(offset / kChecksumBlockSize)) return;
+  const auto chunk = hashes.find(round_down(offset, kChunkSize));
+  const std::size_t index = offset % kChunkSize / kChecksumBlockSize;
+  if (hash == (chunk == hashes.end() ? get_zero_block_hash() : chunk->second.at(index))) return;
   throw ChangedFileError("imported file {} has changed in the block at offset={}, probably through a mapping",
                          file.path(), offset);
 }
@@ -72,16 +86,21 @@ class TmpfsChecksums::Scan {
                                       const std::stop_token& stop) {
     for (;; throw_if_cancelled(stop)) {
       const MutexLock lock(mutex_);
-      const std::uint64_t start = hashes_.size() * kChecksumBlockSize;
-      const std::uint64_t end = std::min(start + kBytesPerCall, file_.size());
-      if (start >= end) return fingerprint_;
-      const BlockHashes part = calls.run(file_.path(), [file = file_, roots = calls.share_roots(), start, end] {
-        return read_hashes(*open_imported_file(file, *roots), start, end);
-      });
-      fingerprint_ = compute_fingerprint(
-          {reinterpret_cast<const char*>(part.data()), part.size() * sizeof(std::uint32_t)}, fingerprint_);
-      hashes_.insert(hashes_.end(), part.begin(), part.end());
-      if (on_progress) on_progress(end - start);
+      if (next_offset_ == file_.size()) return fingerprint_;
+      const auto read_chunk = [file = file_, roots = calls.share_roots(), offset = next_offset_] {
+        const auto opened = open_imported_file(file, *roots);
+        const std::uint64_t start = skip_holes(*opened, offset, file.size());
+        return std::pair(start, read_hashes(*opened, start, std::min(start + kChunkSize, file.size())));
+      };
+      const auto [start, part] = calls.run(file_.path(), read_chunk);
+      next_offset_ = std::min(start + kChunkSize, file_.size());
+      if (next_offset_ == file_.size() || std::ranges::count(part, get_zero_block_hash()) < std::ssize(part)) {
+        fingerprint_ = compute_fingerprint(std::to_string(start), fingerprint_);
+        fingerprint_ = compute_fingerprint(
+            {reinterpret_cast<const char*>(part.data()), part.size() * sizeof(std::uint32_t)}, fingerprint_);
+        hashes_.emplace(start, part);
+      }
+      if (on_progress) on_progress(next_offset_ - start);
     }
   }
 
@@ -90,6 +109,7 @@ class TmpfsChecksums::Scan {
   Mutex mutex_;
   // Guarded by mutex_ until it is complete, and then constant.
   BlockHashes hashes_;
+  std::uint64_t next_offset_ GUARDED_BY(mutex_) = 0;
   std::uint64_t fingerprint_ GUARDED_BY(mutex_) = 0;
 };
 
@@ -99,8 +119,7 @@ std::optional<std::uint64_t> TmpfsChecksums::compute_content_fingerprint(const p
   const bool needs_fingerprint = calls_.run(file.path(), [file] {
     struct statfs status {};
     if (io::get_file_system().statfs(file.path(), status) != 0) io::throw_errno("find the file system of", file.path());
-    // A tmpfs without a limit has no blocks.
-    return status.f_type == TMPFS_MAGIC && (status.f_blocks == 0 || file.size() <= status.f_blocks * status.f_bsize);
+    return status.f_type == TMPFS_MAGIC;
   });
   if (!needs_fingerprint) return std::nullopt;
   const auto scan = std::make_shared<Scan>(file);
@@ -135,7 +154,7 @@ void TmpfsChecksums::confirm_content(const pb::ImportedFile& file, const std::st
   const ByteRange range = changed_ranges_.at(key);
   run_unlocked(lock, [&] {
     const std::shared_ptr<const BlockHashes> expected = load_checksums(file, stop);
-    const BlockHashes hashes = calls_.run(file.path(), [file, roots = calls_.share_roots(), range] {
+    const std::vector<std::uint32_t> hashes = calls_.run(file.path(), [file, roots = calls_.share_roots(), range] {
       return read_hashes(*open_imported_file(file, *roots), range.first, range.second);
     });
     for (std::size_t index = 0; index < hashes.size(); ++index)

@@ -15,8 +15,9 @@
 
 namespace pipesort::storage {
 
-// For each kChecksumBlockSize bytes of a file. A CRC-32 would be the same for all records that end with their own.
-using BlockHashes = std::vector<std::uint32_t>;
+// A hash of each kChecksumBlockSize bytes of a file, in chunks by their offset. A chunk of zeros is left out unless it
+// is the last, so that holes cost nothing. A CRC-32 would be the same for all records that end with their own.
+using BlockHashes = std::map<std::uint64_t, std::vector<std::uint32_t>>;
 
 // Throws ChangedFileError unless `bytes`, which are whole blocks of `file` starting at `offset`, match `hashes`.
 void verify_block_hashes(const pb::ImportedFile& file, const BlockHashes& hashes, std::uint64_t offset, Bytes bytes);
@@ -30,8 +31,8 @@ class TmpfsChecksums {
   // `calls` must outlive the object.
   explicit TmpfsChecksums(const RootCalls& calls) : calls_(calls) {}
 
-  // Reads `file`, and returns its content_fingerprint. Returns nothing if it is not on a tmpfs, or is a sparse file
-  // that is larger than its tmpfs, which could take days to read. Throws IoError and CancelledError.
+  // Reads `file`, and returns its content_fingerprint. Returns nothing if it is not on a tmpfs. Throws IoError and
+  // CancelledError.
   std::optional<std::uint64_t> compute_content_fingerprint(const pb::ImportedFile& file,
                                                            const ProgressCallback& on_progress,
                                                            const std::stop_token& stop);

@@ -55,10 +55,10 @@ def corrupt_runs(cluster, node_index):
     return any([corrupt_run(path) for path in cluster.list_scratch_files(node_index)])
 
 
-def create_mapped_file(path, data, trailer_size=0):
+def create_mapped_file(path, data):
     """On a tmpfs, later writes to the returned mapping change no timestamp of the file."""
     with open(path, "w+b") as file:
-        file.truncate(len(data) + trailer_size)
+        file.truncate(len(data))
         mapping = mmap.mmap(file.fileno(), len(data))
     mapping[:] = data
     return mapping
