@@ -19,19 +19,6 @@ std::optional<int> find_own_descriptor(const std::filesystem::path& path) {
   return std::from_chars(name.data(), end, descriptor).ptr == end ? descriptor : -1;
 }
 
-// Unlike canonical(), this also follows a link whose target does not exist yet, and stops at a descriptor.
-std::filesystem::path follow_links(const std::filesystem::path& link) {
-  constexpr int kMaxLinkCount = 40;
-  std::filesystem::path path = std::filesystem::absolute(link);
-  for (int count = 0; !find_own_descriptor(path); ++count) {
-    const std::optional<std::filesystem::path> target = get_file_system().readlink(path);
-    if (!target) break;
-    if (count == kMaxLinkCount) throw InvalidInputError("path {} is a cycle of symbolic links", link.string());
-    path = path.parent_path() / *target;
-  }
-  return path;
-}
-
 // Only an inherited descriptor lacks FD_CLOEXEC. Any other belongs to a connection or a file of this program.
 bool is_inherited(int descriptor) { return get_file_system().fcntl(descriptor, F_GETFD, 0) == 0; }
 
@@ -43,6 +30,18 @@ FileDescriptor duplicate_inherited_descriptor(int descriptor, const std::filesys
 }
 
 }  // namespace
+
+std::filesystem::path follow_links(const std::filesystem::path& link) {
+  constexpr int kMaxLinkCount = 40;
+  std::filesystem::path path = std::filesystem::absolute(link);
+  for (int count = 0; !find_own_descriptor(path); ++count) {
+    const std::optional<std::filesystem::path> target = get_file_system().readlink(path);
+    if (!target) break;
+    if (count == kMaxLinkCount) throw InvalidInputError("path {} is a cycle of symbolic links", link.string());
+    path = path.parent_path() / *target;
+  }
+  return path;
+}
 
 bool is_standard_output(const std::filesystem::path& path) {
   return path == "-" || (is_same_file(path, STDOUT_FILENO) && !is_same_file(path, "/dev/null"));

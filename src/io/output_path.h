@@ -16,6 +16,10 @@ struct OutputTarget {
   FileDescriptor stream;
 };
 
+// Unlike canonical(), this also follows a link whose target does not exist yet, and stops at a descriptor. Throws
+// InvalidInputError for a cycle.
+std::filesystem::path follow_links(const std::filesystem::path& link);
+
 // Returns whether `path` is "-" or another name of standard output, other than /dev/null.
 bool is_standard_output(const std::filesystem::path& path);
 

@@ -63,6 +63,17 @@ def test_backup_replaces_an_empty_file_but_no_unknown_one(cluster, tmp_path):
     assert path.read_bytes().startswith(b"pipesort catalog backup")
 
 
+def test_backup_writes_the_target_of_a_symbolic_link(cluster, tmp_path):
+    (tmp_path / "volume").mkdir()
+    (tmp_path / "link").symlink_to("volume/backup")
+    for name in ("first", "second"):
+        cluster.run("generate", name, "--records", 10)
+        run_catalog_command(cluster, "backup", tmp_path / "link")
+        assert (tmp_path / "link").is_symlink()
+    restore_under_new_prefix(cluster, tmp_path / "volume" / "backup")
+    assert "second" in cluster.list_datasets()
+
+
 def test_token_prefix_must_be_utf_8(cluster, tmp_path):
     arguments = ["--directory", cluster.directory / "credentials", "--role", "reader", "--name", "analyst"]
     arguments += ["--read-prefix", LATIN_1_PREFIX.decode(errors="surrogateescape"), "--output", tmp_path / "client"]

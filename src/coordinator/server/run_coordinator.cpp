@@ -10,6 +10,7 @@
 #include "coordinator/server/term_driver.h"
 #include "coordinator/store/backup_checks.h"
 #include "coordinator/store/catalog_restore.h"
+#include "io/output_path.h"
 #include "net/rpc/channel.h"
 #include "util/concurrency/thread_group.h"
 #include "util/concurrency/wait.h"
@@ -118,7 +119,7 @@ std::size_t back_up_catalog(const std::filesystem::path& config_path, const std:
   }
   const catalog::CatalogCipher cipher(catalog.etcd.credentials);
   check_backup_replacement(backup_path, cipher, entries);
-  catalog::write_backup_file(backup_path, cipher, entries);
+  catalog::write_backup_file(io::follow_links(backup_path), cipher, entries);
   return entries.size();
 }
 
