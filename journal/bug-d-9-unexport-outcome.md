@@ -23,9 +23,10 @@ little, the old export stays in its backup until there is space.
 An independent tester of the clients, which is a model, then saw `cancel` make an `unexport --older-than` succeed whose
 inspections had all failed, so that it removed nothing. Such a job now fails before it begins a removal.
 
-**Open.** If only some inspections fail, `cancel` still turns the exit code 1 into 0. An export that lies only in the
-unusable roots stays until the next run. A fix must store the inspection's failure in the ledger, so that it survives a
-failover. That was not tried.
+If only some inspections had failed, `cancel` still turned the exit code 1 into 0. It now ends the job as succeeded only
+if the job has told this leader's ledger that it knows of no unusable root, and of no export that only down workers have.
+Otherwise the job fails, and the removal continues. That is not stored, so after a failover the job must inspect again
+first. Letting the job run on was rejected, because the API answers a cancellation with the final status.
 
 ## Rejected and failed attempts
 
@@ -41,5 +42,5 @@ export only if the worker is paused between the check and the call, on a full sh
 
 `test_export_roots.py`: `test_unexport_that_has_begun_to_remove_is_not_cancelled`, `test_unexport_frees_a_full_root`.
 The power loss scenario `ExportRemovalWithoutSpace`.
-`test_unexport_begins_no_removal_if_every_inspection_fails`, and the expected failure
-`test_cancellation_does_not_hide_an_unusable_root_from_an_unexport`.
+`test_unexport_begins_no_removal_if_every_inspection_fails`,
+and the tests `test_cancellation_does_not_hide_*`.

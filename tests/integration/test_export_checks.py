@@ -59,7 +59,6 @@ def test_new_export_is_not_old_after_a_clock_correction(cluster, monkeypatch):
 
 
 def test_unexport_begins_no_removal_if_every_inspection_fails(start_cluster):
-    """A cancellation during that removal would make the job succeed."""
     cluster = start_cluster(nodes=1, disks=1)
     cluster.put_bytes("data", RECORDS)
     cluster.run("export", "data", "night")
@@ -114,9 +113,14 @@ def test_export_that_waits_for_input_delays_no_other_export(cluster, is_absolute
     restart_with_roots(cluster, lambda _: [cluster.directory / "shared"])
     cluster.put_bytes("scratch", RECORDS, "--replicas", 1)
     cluster.kill_workers_and_wait(2)
-    cluster.run("export", "scratch", cluster.directory / "shared/other" if is_absolute else "other", "--detach")
-    cluster.run("unexport", ".", "--older-than", "7d", "--detach")
-    cluster.run("export", "data", "night", timeout_seconds=120)
+    directory = cluster.directory / "shared/other" if is_absolute else "other"
+    cluster.run("export", "scratch", directory, "--job-id", "waiting", "--detach")
+    cluster.run("unexport", ".", "--older-than", "7d", "--job-id", "removal", "--detach")
+    cluster.run("export", "data", "night")
+    cluster.run("wait", "removal")
+    # No job runs now, so the submission itself must start an export.
+    assert cluster.run_json("export", "data", "day", "--detach")["state"] != "queued"
+    assert cluster.run_json("status", "waiting")["state"] == "queued"
 
 
 def test_export_stays_behind_a_waiting_export_whose_absolute_path_may_be_its_own(cluster):

@@ -163,6 +163,43 @@ def test_unexport_that_has_begun_to_remove_is_not_cancelled(cluster):
         wait_until(lambda: not list_export_directories(cluster), "the export is gone")
 
 
+def test_cancellation_does_not_hide_an_unusable_root_from_an_unexport(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1)
+    cluster.put_bytes("data", OLD_RECORDS)
+    cluster.run("export", "data", "night")
+    roots = [cluster.list_disks(index)[0] / "export" for index in range(2)]
+    with use_disk_images(cluster, roots[:1]) as [image]:
+        restart_with_permission_checks(cluster)
+        roots[1].chmod(0)
+        command = ["unexport", ".", "--older-than", "0s"]
+        cluster.run(*command, "--dry-run", expected_exit_code=EXIT_FAILED)
+        image.freeze()
+        cluster.run(*command, "--job-id", "removal", "--detach")
+        cluster.wait_for_status("removal", lambda status: status["phase"] == "remove", "it removes")
+        cluster.run("cancel", "removal", expected_exit_code=EXIT_REFUSED)
+        image.thaw()
+        exit_code = cluster.run("wait", "removal", expected_exit_code=None).exit_code
+        roots[1].chmod(0o755)
+        assert exit_code == EXIT_FAILED
+
+
+def test_cancellation_does_not_hide_an_export_that_lies_only_on_a_down_worker(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", OLD_RECORDS)
+    with use_disk_images(cluster, [get_root(cluster)]) as [image]:
+        cluster.kill_workers_and_wait(0)
+        cluster.run("export", "data", "night")
+        cluster.start()
+        cluster.kill_workers_and_wait(1)
+        cluster.run("export", "data", "night", "--replace")
+        image.freeze()
+        cluster.run("unexport", "night", "--job-id", "removal", "--detach")
+        cluster.wait_for_status("removal", lambda status: status["phase"] == "remove", "it removes")
+        cluster.run("cancel", "removal", expected_exit_code=EXIT_REFUSED)
+        image.thaw()
+        cluster.run("wait", "removal", expected_exit_code=EXIT_FAILED)
+
+
 def test_import_waits_until_a_cancelled_replacement_has_restored_the_export(start_cluster):
     """Worker 0 has the old export in place, but the restoration will change the ctime of its files."""
     cluster = start_exported_cluster(start_cluster, failure_timeout="120s")

@@ -8,11 +8,10 @@ from contextlib import suppress
 
 import pytest
 
-from harness.disk_images import use_disk_images
 from harness.exports import list_export_directories, list_exported_files, restart_with_roots, wait_for_tasks
-from harness.exports import export_one_file, restart_with_permission_checks
+from harness.exports import export_one_file
 from harness.mounts import mount_bindfs, requires_fuse
-from harness.program import BINARY, EXIT_FAILED
+from harness.program import BINARY
 from harness.records import make_records
 from harness.small_disks import mount_tmpfs
 from harness.waiting import wait_until
@@ -129,27 +128,6 @@ def test_deferred_removal_takes_an_export_that_a_rollback_has_restored(start_clu
             wait_until(lambda: not (root / "night").exists(), "the export is gone", 10)
         finally:
             cluster.stop()
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a cancellation ignores the outcomes of the inspection")
-def test_cancellation_does_not_hide_an_unusable_root_from_an_unexport(start_cluster):
-    cluster = start_cluster(nodes=2, disks=1)
-    cluster.put_bytes("data", RECORDS)
-    cluster.run("export", "data", "night")
-    roots = [cluster.list_disks(index)[0] / "export" for index in range(2)]
-    with use_disk_images(cluster, roots[:1]) as [image]:
-        restart_with_permission_checks(cluster)
-        roots[1].chmod(0)
-        command = ["unexport", ".", "--older-than", "0s"]
-        cluster.run(*command, "--dry-run", expected_exit_code=EXIT_FAILED)
-        image.freeze()
-        cluster.run(*command, "--job-id", "removal", "--detach")
-        cluster.wait_for_status("removal", lambda status: status["phase"] == "remove", "it removes")
-        cluster.run("cancel", "removal", expected_exit_code=None)
-        image.thaw()
-        exit_code = cluster.run("wait", "removal", expected_exit_code=None).exit_code
-        roots[1].chmod(0o755)
-        assert exit_code != 0
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="a worker that is down may still have the export")

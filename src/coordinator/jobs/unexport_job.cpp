@@ -78,12 +78,15 @@ class UnexportJob final : public Job {
       require_usable_roots(outcomes);
       return context_.succeed();
     }
-    // A cancellation makes a removal that has begun succeed, so none begins if every inspection has failed.
+    // No removal is left to the ledger if every inspection has failed.
     if (directories_.empty() && list_completed_workers(outcomes).empty() && !ledger_.has_begun(context_.get_job_id())) {
       require_usable_roots(outcomes);
     }
     inspected_parts_ = list_export_parts(outcomes);
     begin_export_attempt(ledger_, outcomes, task_);
+    ledger_.set_expects_success(
+        context_.get_job_id(),
+        describe_unusable_root(outcomes).empty() && list_keeping_holders(list_completed_workers(outcomes)).empty());
     run_step(pb::ExportTask::remove, std::bind_front(&UnexportJob::finish, this));
   }
 
@@ -133,8 +136,10 @@ class UnexportJob final : public Job {
 
   void finish(const TaskOutcomes& outcomes) {
     completed_workers_.merge(list_completed_workers(outcomes));
-    if (!describe_unusable_root(outcomes).empty() && ++removal_count_ < kMaxRemovalCount) {
-      return run_step(pb::ExportTask::remove, std::bind_front(&UnexportJob::finish, this));
+    if (!describe_unusable_root(outcomes).empty()) {
+      ledger_.set_expects_success(context_.get_job_id(), false);
+      if (++removal_count_ < kMaxRemovalCount)
+        return run_step(pb::ExportTask::remove, std::bind_front(&UnexportJob::finish, this));
     }
     forget_deleted_exports([this, outcomes] { end_job(outcomes); });
   }
@@ -146,19 +151,25 @@ class UnexportJob final : public Job {
           fmt::format("workers [{}] are down or have an unusable export root, and remove their files later",
                       fmt::join(workers, ", ")));
     }
-    // After a failover, `task_` lacks the exports whose markers the earlier attempt has removed.
-    const std::set<std::string> holders = ledger_.get_holders().list_uninspected_holders(
-        ledger_.get_cleanup_task(context_.get_job_id()), completed_workers_);
+    const std::set<std::string> holders = list_keeping_holders(completed_workers_);
     ledger_.stage_success(context_.get_job_id(), completed_workers_, inspected_parts_);
     require_usable_roots(outcomes);
-    // The nightly removal by age must succeed with a machine dead, and its next run finds the export.
-    if (!holders.empty() && !request_.has_older_than_seconds()) {
+    if (!holders.empty()) {
       throw Error(ErrorCode::kFailed,
                   "an export in directory={} lies only on workers [{}], which are down and keep it; repeat the command "
                   "on their return",
                   request_.directory(), fmt::join(holders, ", "));
     }
     context_.succeed();
+  }
+
+  // Returns the workers that fail the job, because they keep an export that none of `inspected_workers` has.
+  std::set<std::string> list_keeping_holders(const std::set<std::string>& inspected_workers) {
+    // The nightly removal by age must succeed with a machine dead, and its next run finds the export.
+    if (request_.has_older_than_seconds()) return {};
+    // After a failover, `task_` lacks the exports whose markers the earlier attempt has removed.
+    return ledger_.get_holders().list_uninspected_holders(ledger_.get_cleanup_task(context_.get_job_id()),
+                                                          inspected_workers);
   }
 
   // Returns an empty string if each worker has either used all its roots, or been lost.

@@ -741,7 +741,11 @@ void JobRunner::cancel() {
     return abort(CancelledError("the job was cancelled"));
   }
   add_event("unexport_deferred", "the removal had begun before the cancellation, so the workers finish it");
-  succeed();
+  if (cluster_.exports.expects_success(get_job_id())) return succeed();
+  abort(Error(ErrorCode::kFailed,
+              "the job was cancelled during its removal, and exported files may remain in directory={}; repeat the "
+              "command",
+              get_request().unexport().directory()));
 }
 
 void JobRunner::abort(const Error& error) {
