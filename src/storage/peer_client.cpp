@@ -72,6 +72,9 @@ void PeerClient::start_call(net::RpcRequest request, Seconds failure_timeout, co
     callback(error, std::move(response));
   };
   request.timeout = kCallTimeout;
+  // The probes use other connections than the calls with records.
+  request.connection_timeout =
+      std::chrono::duration_cast<std::chrono::milliseconds>(kMaxTimeoutFactor * failure_timeout);
   rpc_client_.start_call(std::move(request), std::move(on_response), combined_stop->get_token());
 }
 

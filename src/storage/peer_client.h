@@ -22,7 +22,7 @@ class PeerClient {
   ~PeerClient() { monitor_thread_.shut_down(); }
 
   // Like RpcClient::start_call(), but ignores request.timeout. The call fails with UnavailableError if a probe of the
-  // peer is not answered within `failure_timeout`.
+  // peer is not answered within `failure_timeout`, or its own connection is dead for kMaxTimeoutFactor times as long.
   void start_call(net::RpcRequest request, Seconds failure_timeout, const std::stop_token& stop,
                   net::RpcClient::Callback callback);
 

@@ -4,6 +4,7 @@ import time
 from contextlib import closing
 
 import pytest
+from harness.dead_connections import drop_bulk_connections
 from harness.network import CLIENTS, Network
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
@@ -76,3 +77,29 @@ def test_stalled_connections_do_not_fail_a_put_of_one_copy(cluster, network, tmp
         cluster.throttle_workers("1GB/s")
     upload.wait()
     assert cluster.get_bytes("input") == RECORDS
+
+
+@pytest.mark.parametrize("direction", ["sent", "received"])
+def test_job_outlasts_a_dead_connection_that_carries_records(start_cluster, direction):
+    """The worker's other connections, on which it probes its peers, keep working."""
+    cluster = start_cluster(nodes=3, disks=1, memory="64MiB", failure_timeout=f"{FAILURE_TIMEOUT_SECONDS}s")
+    generate = ["generate", "data", "--records", 1_500_000]
+    if direction == "received":
+        cluster.run(*generate, "--replicas", 2)
+    for index in range(3):
+        cluster.throttle_link(index, "1MB/s")
+    # This applies the limit at once.
+    cluster.stop()
+    cluster.start()
+    if direction == "received":
+        cluster.run("nodes", "drain", "worker-0")
+    job = cluster.spawn(*([*generate, "--parity"] if direction == "sent" else ["repair"]))
+    # The measurement of the links, which also sends many bytes, has ended by then.
+    wait_until(lambda: cluster.list_scratch_files(1), "the job writes a file")
+    wait_until(lambda: any(drop_bulk_connections(cluster, index, direction) for index in (1, 2)),
+               "a connection carries records")
+    remove_link_limits(cluster)
+    job.wait()
+    logs = "".join(path.read_text() for path in cluster.directory.glob("worker-*/worker.log"))
+    assert "no packet on one connection" in logs + job.stderr
+    cluster.run("verify", "data")

@@ -101,6 +101,7 @@ void RpcClient::start_call(RpcRequest request, Callback callback, const std::sto
                       .frame = make_request_frame(call_id, request),
                       .response_buffer = std::move(request.response_buffer),
                       .timeout = request.timeout,
+                      .connection_timeout = request.connection_timeout,
                       .callback = callback,
                       .stop = stop};
     pool_->add_posted_call();

@@ -32,6 +32,8 @@ struct RpcRequest {
   Buffer response_buffer;
   // Covers the whole call, connecting and queueing included.
   std::chrono::milliseconds timeout{60'000};
+  // Unless zero, all calls of its connection fail once the peer's kernel has answered nothing on it for this long.
+  std::chrono::milliseconds connection_timeout{};
   // The call gets a connection of its own, so that no stall of an earlier call delays it.
   bool needs_new_connection = false;
 };

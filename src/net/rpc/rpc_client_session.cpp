@@ -34,7 +34,7 @@ struct RpcClientSession::PendingCall {
 };
 
 RpcClientSession::RpcClientSession(ConnectionContext& context, Address address)
-    : context_(context), address_(std::move(address)), idle_timer_(context.loop) {}
+    : context_(context), address_(std::move(address)), idle_timer_(context.loop), check_timer_(context.loop) {}
 
 RpcClientSession::~RpcClientSession() = default;
 
@@ -48,6 +48,9 @@ void RpcClientSession::start_call(OutgoingCall call) {
   pending.callback = std::move(call.callback);
   pending.response.payload = std::move(call.response_buffer);
   connection_->send(std::move(call.frame));
+  if (call.connection_timeout.count() > 0 && std::exchange(connection_timeout_, call.connection_timeout).count() == 0) {
+    schedule_connection_check();
+  }
 
   auto on_timeout = [self = shared_from_this(), call_id = call.call_id, method_id = call.method_id,
                      timeout = call.timeout] {
@@ -114,6 +117,21 @@ void RpcClientSession::finish_call(std::uint64_t call_id, const std::exception_p
   if (calls_.empty() && !is_retired_) start_idle_timer();
   PendingCall& call = *node.mapped();
   call.callback(error, std::move(call.response));
+}
+
+void RpcClientSession::schedule_connection_check() {
+  constexpr int kChecksPerTimeout = 10;
+  check_timer_.start(Clock::now() + connection_timeout_ / kChecksPerTimeout, [this] {
+    if (calls_.empty()) {
+      connection_timeout_ = {};
+    } else if (connection_->get_unanswered_time() < connection_timeout_) {
+      schedule_connection_check();
+    } else {
+      shared_from_this()->close(
+          std::make_exception_ptr(UnavailableError("peer {}: no packet on one connection within timeout={}ms",
+                                                   format_address(address_), connection_timeout_.count())));
+    }
+  });
 }
 
 void RpcClientSession::start_idle_timer() {

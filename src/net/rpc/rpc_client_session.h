@@ -14,6 +14,7 @@ struct OutgoingCall {
   OutgoingFrame frame;
   Buffer response_buffer;
   std::chrono::milliseconds timeout{};
+  std::chrono::milliseconds connection_timeout{};
   RpcClient::Callback callback;
   std::stop_token stop;
 };
@@ -46,6 +47,7 @@ class RpcClientSession final : public ConnectionHandler, public std::enable_shar
   void abort_call(std::uint64_t call_id, const std::exception_ptr& error);
   void finish_call(std::uint64_t call_id, const std::exception_ptr& error);
   void start_idle_timer();
+  void schedule_connection_check();
 
   ConnectionContext& context_;
   const Address address_;
@@ -54,6 +56,9 @@ class RpcClientSession final : public ConnectionHandler, public std::enable_shar
   // The call whose payload is being read.
   std::uint64_t receiving_call_id_ = 0;
   Timer idle_timer_;
+  // That of the latest call that has one. It is zero while no check is scheduled.
+  std::chrono::milliseconds connection_timeout_{};
+  Timer check_timer_;
   bool is_retired_ = false;
 };
 

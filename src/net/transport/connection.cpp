@@ -291,6 +291,10 @@ bool Connection::is_busy() const { return writer_.has_payload() || (reader_ && !
 
 bool Connection::is_waiting_for_peer() const { return is_reading_paused_ ? writer_.has_payload() : is_busy(); }
 
+std::chrono::milliseconds Connection::get_unanswered_time() {
+  return reader_ ? net::get_unanswered_time(socket_.native_handle()) : std::chrono::milliseconds(0);
+}
+
 TransferSample Connection::sample_transfers(Clock::time_point now) {
   if (!reader_) return {};
   const TransferSample sample{.is_sending = is_waiting_for_send_link_,

@@ -98,6 +98,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Like is_busy(), but not while reading waits for receive_payload().
   bool is_waiting_for_peer() const;
   TransferSample sample_transfers(Clock::time_point now);
+  // See net::get_unanswered_time(). Zero unless the connection is open.
+  std::chrono::milliseconds get_unanswered_time();
 
  private:
   struct Setup;

@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <string_view>
@@ -41,6 +42,13 @@ void set_socket_option(int descriptor, int level, int name, int value) {
   }
 }
 
+tcp_info get_tcp_info(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 void set_socket_options(int descriptor, bool is_channel_client) {
@@ -64,6 +72,13 @@ void detect_half_open_connection(int descriptor) {
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, kHalfOpenProbeCount);
 }
 
+std::chrono::milliseconds get_unanswered_time(int descriptor) {
+  const tcp_info info = get_tcp_info(descriptor);
+  // The probes of a closed window can be two minutes apart, and the answer to the latest one may be on its way.
+  if (info.tcpi_retransmits == 0 && info.tcpi_probes < 2) return {};
+  return std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
+}
+
 void avoid_bbr(int descriptor) {
   // The kernel's names have at most 15 characters.
   std::array<char, 16> name{};
@@ -80,10 +95,7 @@ void avoid_bbr(int descriptor) {
 }
 
 bool try_start_pacing(int descriptor) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
-  if (info.tcpi_total_retrans < kMinPacedRetransmissionCount) return false;
+  if (get_tcp_info(descriptor).tcpi_total_retrans < kMinPacedRetransmissionCount) return false;
   setsockopt(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, &kMaxPacedBytesPerSecond, sizeof(kMaxPacedBytesPerSecond));
   return true;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+
 namespace pipesort::net {
 
 // Configures the connected TCP socket of a Connection. Throws UnavailableError.
@@ -8,6 +10,10 @@ void set_socket_options(int descriptor, bool is_channel_client);
 // Makes the kernel probe a silent connection after a few seconds. A server whose connection is congested may drop it
 // without any packet arriving, and a client that only waits for replies would never notice. Throws UnavailableError.
 void detect_half_open_connection(int descriptor);
+
+// Returns the time since the latest packet from the peer's kernel, or zero unless that has left a retransmitted segment
+// or a probe unanswered. A process that does not read, or is paused, causes no such silence.
+std::chrono::milliseconds get_unanswered_time(int descriptor);
 
 // Replaces BBR by CUBIC, or else by Reno, which by default is the only other algorithm that Linux allows without
 // CAP_NET_ADMIN. Logs one warning if both are forbidden. BBR does not slow down for drops, so several senders overflow
