@@ -863,6 +863,7 @@ components:
         parity_count: {type: integer, minimum: 0}
         parity_unit_record_count: {type: integer, format: int64, minimum: 0}
         keeps_rack_protection: {type: boolean, description: "It has replaced a dataset that survived the loss of a rack, so it crosses racks even if that takes more space."}
+        had_balanced_racks: {type: boolean, description: "It was published or repaired while no rack had over 60% of the workers, so its rack protection is no accident."}
     KeyIndex:
       description: "Every stride_record_count-th key of consecutive records of a sorted partition."
       type: object

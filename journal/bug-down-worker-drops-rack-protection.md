@@ -59,11 +59,31 @@ dataset still gets no rack protection beside a rack of over 60%, where only smal
 
 **Cost.** The refusal for a full rack lists the short disks, and no longer mentions racks.
 
-**Still open.** If one rack has grown beyond 60% since a dataset was loaded, its first replacement loses the protection
-that `ls` shows. Starting the protection there would also give every dataset that survives a rack by chance, as a small one
-can, parity as large as its data on each later replacement, or a refusal. The header does not tell the two apart.
+**Tests.** test_replacement_racks.py.
 
-**Tests.** test_replacement_racks.py, with an expected failure for the open case.
+## The first replacement after one rack had grown
+
+**Found by.** The same tester.
+
+**Symptom.** If one rack had grown beyond 60% since a dataset was loaded, or half of the workers had no `rack`, its first
+replacement lost the protection that `ls` showed.
+
+**Cause.** In such a cluster, every survival of a rack counted as an accident.
+
+**Fix.** Each publication and change of placement sets `had_balanced_racks` in the header if the racks are even enough
+then. Such a dataset passes on its protection whatever the racks have become, or its replacement is refused.
+
+**Cost.** A new header field. A dataset that was written while a part of a large rack was down or draining also starts the
+protection, with its narrow parity.
+
+**Still open.** A small job takes its few workers from different racks, so its output survives one in any cluster. If it
+passed that on, a history that starts small beside a rack of over 75% would be refused from its second night, and below that
+it would have parity as large as its data for good. The holders do not tell the two kinds apart either, since both are
+spread evenly. Datasets of 0.4.1 lack the field until a repair changes them, and so count as accidents.
+
+**Tests.** `test_first_replacement_keeps_rack_protection_after_one_rack_has_grown` and
+`test_first_replacement_is_refused_if_new_workers_prevent_rack_protection` failed without the fix. Expected failure:
+`test_small_dataset_beside_a_large_rack_stays_protected`.
 
 ## Racks with unequal free space
 

@@ -200,7 +200,6 @@ def test_merge_beside_a_worker_without_a_rack_succeeds_if_any_placement_survives
     assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rack of over 60% starts no rack protection")
 def test_first_replacement_keeps_rack_protection_after_one_rack_has_grown(start_cluster):
     cluster = start_with_locations(start_cluster, "aabbaa")
     for index in (4, 5):
@@ -208,10 +207,54 @@ def test_first_replacement_keeps_rack_protection_after_one_rack_has_grown(start_
     cluster.put_bytes("history", RECORDS)
     for index in (4, 5):
         cluster.run("nodes", "undrain", f"worker-{index}")
-    if not survives_rack_loss(cluster):
-        pytest.fail("the history does not survive a rack before its replacement")
+    assert survives_rack_loss(cluster)
     cluster.run(*MERGE)
     assert survives_rack_loss(cluster)
+
+
+def change_racks(cluster, racks):
+    cluster.stop()
+    for index, rack in enumerate(racks):
+        cluster.configure("worker", index, rack=rack)
+    cluster.start()
+
+
+@pytest.mark.parametrize("racks, cause", [("aabbaaaaa", "one rack has over 75%"), ([*"aabb", *[None] * 5], "no rack")],
+                         ids=["large-rack", "no-racks"])
+@pytest.mark.parametrize("is_repaired", [False, True], ids=["loaded", "repaired"])
+def test_first_replacement_is_refused_if_new_workers_prevent_rack_protection(start_cluster, racks, cause, is_repaired):
+    cluster = start_with_locations(start_cluster, [None] * 9 if is_repaired else racks)
+    for index in range(4, 9):
+        cluster.run("nodes", "drain", f"worker-{index}")
+    cluster.put_bytes("history", RECORDS)
+    if is_repaired:
+        change_racks(cluster, racks if racks[-1] else "aabbaaaaa")
+        cluster.run("repair")
+        change_racks(cluster, racks)
+    for index in range(4, 9):
+        cluster.run("nodes", "undrain", f"worker-{index}")
+    assert_refused_early(cluster, MERGE, cause)
+
+
+@pytest.fixture
+def cluster_with_large_rack(start_cluster):
+    """With this much memory, a small job uses only two workers, of different racks."""
+    cluster = start_cluster(nodes=5, disks=1, memory="4GiB")
+    change_racks(cluster, "aaaab")
+    cluster.put_bytes("history", RECORDS[:1000])
+    if not survives_rack_loss(cluster):
+        pytest.fail("the history does not survive a rack before its replacement")
+    return cluster
+
+
+def test_small_dataset_beside_a_large_rack_can_be_replaced(cluster_with_large_rack):
+    cluster_with_large_rack.run(*MERGE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small dataset starts no rack protection there")
+def test_small_dataset_beside_a_large_rack_stays_protected(cluster_with_large_rack):
+    cluster_with_large_rack.run("generate", "history", "--records", 500_000, "--replace", expected_exit_code=None)
+    assert survives_rack_loss(cluster_with_large_rack)
 
 
 def test_merge_has_parity_if_each_failure_domain_is_several_racks(start_cluster):

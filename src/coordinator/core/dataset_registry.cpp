@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "coordinator/health/racks.h"
 #include "coordinator/store/stored_manifest.h"
 #include "storage/files/stored_files.h"
 #include "util/concurrency/parallel.h"
@@ -182,6 +183,7 @@ void DatasetRegistry::stage_manifest(const DatasetPin& dataset, bool keeps_files
 
 void DatasetRegistry::stage_publication(pb::Manifest manifest, bool is_named_client) {
   ++publication_count_;
+  record_rack_balance(membership_.get_workers(), *manifest.mutable_header());
   const auto dataset = std::make_shared<Dataset>(std::move(manifest));
   const std::string& name = dataset->get_header().name();
   if (has_name(name)) stage_retirement(name, is_named_client);
@@ -205,6 +207,7 @@ void DatasetRegistry::stage_placement(pb::Manifest manifest) {
   manifest.mutable_header()->set_replica_count(std::max(replica_count, previous.get_header().replica_count()));
   manifest.mutable_header()->set_parity_unit_record_count(unit_record_count);
   manifest.mutable_header()->set_placement_version(previous.get_header().placement_version() + 1);
+  record_rack_balance(membership_.get_workers(), *manifest.mutable_header());
   dataset->set_manifest(std::move(manifest));
   record_moved_replicas(previous, *dataset);
   stage_manifest(dataset, /*keeps_files=*/true);

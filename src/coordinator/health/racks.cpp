@@ -20,6 +20,20 @@ bool has_racks(const WorkerMap& workers) {
   return racks.size() > 1 && !racks.contains("");
 }
 
+bool has_balanced_racks(const WorkerMap& workers) {
+  std::vector<std::string_view> racks;
+  for (const auto& [name, worker] : workers) {
+    if (!worker.rack.empty()) racks.push_back(worker.rack);
+  }
+  return 2 * racks.size() > workers.size() && can_replicas_cross_racks(racks);
+}
+
+void record_rack_balance(const WorkerMap& workers, pb::DatasetHeader& header) {
+  std::vector<std::string_view> writable_racks;
+  for (const WorkerInfo* worker : list_writable_workers(workers)) writable_racks.push_back(worker->rack);
+  if (has_balanced_racks(workers) || can_replicas_cross_racks(writable_racks)) header.set_had_balanced_racks(true);
+}
+
 bool can_parity_survive_rack_loss(const WorkerMap& workers, plan::RackPolicy policy) {
   return has_racks(workers) && plan::can_spread_over_racks(list_locations(list_writable_workers(workers)), policy);
 }

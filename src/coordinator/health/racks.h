@@ -13,6 +13,12 @@ std::vector<plan::NodeLocation> list_locations(std::span<const WorkerInfo* const
 // Returns whether every worker has a rack, and not all have the same.
 bool has_racks(const WorkerMap& workers);
 
+// Returns whether most workers have a rack, and no rack has over 60% of those. Workers that are down or draining count.
+bool has_balanced_racks(const WorkerMap& workers);
+
+// Sets had_balanced_racks if that holds for all workers, or for those that accept data. Never clears it.
+void record_rack_balance(const WorkerMap& workers, pb::DatasetHeader& header);
+
 // Returns whether parity on the workers that accept data can survive the loss of any rack.
 bool can_parity_survive_rack_loss(const WorkerMap& workers, plan::RackPolicy policy = plan::RackPolicy::kSpread);
 

@@ -12,20 +12,12 @@
 namespace pipesort::coordinator {
 namespace {
 
-// Workers that are down or draining count, and a minority may lack its rack.
-bool has_balanced_racks(const WorkerMap& workers) {
-  std::vector<std::string_view> racks;
-  for (const auto& [name, worker] : workers) {
-    if (!worker.rack.empty()) racks.push_back(worker.rack);
-  }
-  return 2 * racks.size() > workers.size() && can_replicas_cross_racks(racks);
-}
-
 bool must_keep_rack_protection(const ManifestPointer& replaced, const WorkerMap& workers) {
   if (!replaced) return false;
   if (replaced->header().keeps_rack_protection()) return true;
-  // Beside a large rack, only a small dataset survives, by chance.
-  if (replaced->header().tally().record_count() == 0 || !has_balanced_racks(workers)) return false;
+  if (replaced->header().tally().record_count() == 0) return false;
+  // A dataset that is written beside a large rack survives only because it is small.
+  if (!replaced->header().had_balanced_racks() && !has_balanced_racks(workers)) return false;
   const auto is_known = [&](std::uint64_t, const pb::Replica& replica) { return workers.contains(replica.worker()); };
   return Protection(storage::ParityIndex(replaced), workers, is_known, &WorkerInfo::rack).get_dataset_tolerance() > 0;
 }
