@@ -22,6 +22,11 @@ five preemptions. Jobs without a deadline queue behind it on such workers, as be
 was discarded, because no deadline could then preempt a sort or a scrub that has run for 30 s, which breaks the promised order of
 priorities. Any threshold that meets the limit of 120 s does so too.
 
+**Second failed attempt.** In a later run of seed 0, a scrub over a slow disk took 143 s, and three small jobs waited behind it. Sorts of a higher priority held the
+main pool for over 80 s of that. Two had a near deadline, and preempted it. Two others got the pool at a failover, after which the scrub queues again. So a scrub that was running
+at a failover was put first. Seed 0 still failed: the scrub took 94 s, but the sort that had waited for it then overtook three loads, which exceeded 120 s. Seed 1 passed
+with and without the change. It was discarded. The promised order of priorities lets this workload delay a job of priority 0 for any time.
+
 **Not tried.** A scrub could yield to queued jobs of its own priority. That would delay the scrub itself, which exceeds the
 limit already.
 
