@@ -61,13 +61,17 @@ def test_count_excuses_only_deleted_files(cluster, deleted_count, fault):
     command = import_night(cluster, "--expect-files", 6)
     for path in paths[:deleted_count]:
         path.unlink()
+    assert cluster.run_json(*command, "--expect-files", 6)["job_id"] == command[-1]
     if fault == "changed-file":
         paths[-1].write_bytes(make_records(100, seed=99))
     elif fault == "new-file":
         for index in range(deleted_count + 1):
             paths[-1].with_name(f"part-new-{index}").write_bytes(make_records(100, seed=index))
-    options = ["--expect-files", 7 if fault == "other-count" else 6]
-    assert "file_count" in cluster.run(*command, *options, expected_exit_code=EXIT_INVALID_INPUT).stderr
+    expected_count = 7 if fault == "other-count" else 6
+    file_count = 7 if fault == "new-file" else 6 - deleted_count
+    stderr = cluster.run(*command, "--expect-files", expected_count, expected_exit_code=EXIT_INVALID_INPUT).stderr
+    assert f"job {command[-1]}.2 failed" in stderr
+    assert f"matches file_count={file_count} files, but expected_file_count={expected_count}" in stderr
     assert_same_records(cluster.get_bytes("raw"), expected_records)
 
 

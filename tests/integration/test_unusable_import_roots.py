@@ -71,7 +71,8 @@ def test_unmounted_volume_below_a_root_is_no_empty_directory(start_cluster):
     (True, []),
     (True, ["--expect-files", 3]),
     (False, ["--expect-files", 3]),
-    pytest.param(False, [], marks=pytest.mark.xfail(strict=True, reason="the directory may have new input")),
+    pytest.param(False, [], marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="the directory may have new input")),
 ], ids=["root", "root-with-count", "unrelated-directory-with-count", "unrelated-directory"])
 def test_unreadable_directory_fails_a_rerun_only_if_it_has_input(start_cluster, is_root, options):
     cluster = start_cluster(nodes=3, disks=1)
@@ -82,9 +83,11 @@ def test_unreadable_directory_fails_a_rerun_only_if_it_has_input(start_cluster, 
     directory = path.parents[1] / ("" if is_root else "private")
     directory.mkdir(exist_ok=True)
     directory.chmod(0)
-    exit_code = cluster.run(*IMPORT, *options, expected_exit_code=None).exit_code
+    result = cluster.run(*IMPORT, *options, expected_exit_code=None)
     directory.chmod(0o700)
-    assert (exit_code != 0) == is_root
+    assert result.exit_code == (EXIT_INVALID_INPUT if is_root else 0)
+    assert (f'worker worker-0 may not list "{directory}/"' in result.stderr) == is_root
+    assert cluster.get_bytes("raw") == 3 * RECORDS
 
 
 @pytest.mark.parametrize("options", [[], ["--expect-files", 3]], ids=["any-count", "expected-count"])
