@@ -1,6 +1,7 @@
 """An export root that is full, unreadable or unmounted, or that loses power, is taken for neither empty nor done."""
 
 import os
+import subprocess
 from contextlib import contextmanager, suppress
 
 import pytest
@@ -265,6 +266,17 @@ def test_unexport_that_finds_nothing_while_a_worker_is_down_is_refused(cluster):
     assert "[worker-0] are down" in cluster.run("unexport", "day", expected_exit_code=EXIT_REFUSED).stderr
 
 
+@contextmanager
+def keep_mounted(mount_point, second_mount_point):
+    """Yields a function that mounts the file system at `mount_point` again."""
+    second_mount_point.mkdir()
+    subprocess.run(["mount", "--bind", mount_point, second_mount_point], check=True)
+    try:
+        yield lambda: subprocess.run(["mount", "--bind", second_mount_point, mount_point], check=True)
+    finally:
+        subprocess.run(["umount", "--lazy", second_mount_point], check=True)
+
+
 def test_mount_point_of_a_volume_without_a_disk_is_no_export_root(start_cluster):
     cluster = start_cluster(nodes=1, disks=1)
     roots = [cluster.directory / f"disk-{index}" for index in range(2)]
@@ -272,11 +284,13 @@ def test_mount_point_of_a_volume_without_a_disk_is_no_export_root(start_cluster)
     cluster.put_bytes("old", OLD_RECORDS)
     with use_disk_images(cluster, roots[1:]) as [image]:
         cluster.run("export", "old", "night")
-        image.unmount()
-        cluster.run("export", "old", "other")
-        assert os.listdir(roots[1]) == []
-        assert "not mounted" in cluster.run("unexport", "night", expected_exit_code=EXIT_FAILED).stderr
-        image.mount()
+        # image.mount() can wait minutes for the loop device, while the interval of the removal's retries doubles.
+        with keep_mounted(roots[1], cluster.directory / "volume") as remount_volume:
+            image.unmount()
+            cluster.run("export", "old", "other")
+            assert os.listdir(roots[1]) == []
+            assert "not mounted" in cluster.run("unexport", "night", expected_exit_code=EXIT_FAILED).stderr
+            remount_volume()
         wait_until(lambda: not (roots[1] / "night").exists(), "the removal has ended")
 
 
