@@ -10,12 +10,14 @@
 **Tests.** `test_export_that_lies_only_on_a_down_worker_is_reported`, `test_group_can_read_an_export_under_any_umask`, and an
 expected failure in `test_open_export_limits.py`.
 
-**Open regressions.** An independent tester of these fixes, which is a model, found two. No fix was tried.
+**Regressions.** An independent tester of these fixes, which is a model, found two. Under the umask 077, the `chmod` of a
+worker outside the root's group cleared the set-group-ID bit, so the files got the worker's group. A worker now clears the
+group's read and search bits in its umask, and needs no such `chmod` (`test_export_inherits_the_group_of_its_root_under_any_umask`).
+Its files without records, such as disk markers, thereby become readable for its group. The other regression is open:
 
 | Symptom | Why the change stays | Expected failure |
 | --- | --- | --- |
 | `unexport` exits with 1 for an export that a consumer has deleted or renamed, while its only holder is down | That worker cannot be asked, and exit code 0 would hide an export that does remain | `test_unexport_ignores_an_earlier_export_that_a_consumer_has_deleted` |
-| Under the umask 077, the `chmod` of a worker outside the root's group clears the set-group-ID bit, so the files get the worker's group | The root's group could not enter the directory before either | `test_export_inherits_the_group_of_its_root_under_any_umask` |
 
 The same tester found that a failover made `unexport` exit with 1 for an export that it had inspected before. It now takes the
 inspected exports from the ledger (`test_unexport_remembers_the_export_of_a_down_holder_after_a_failover`).

@@ -52,10 +52,10 @@ A second such tester found faults in those fixes:
 | Symptom | State |
 | --- | --- |
 | A restored part was deleted, because each of the three reference workers had an unusable root, and so was not asked | Fixed: the job's end adds holders that have completed their removal. The next section covers the case that there is none. `test_restored_export_stays_although_three_workers_had_an_unusable_root` |
-| After a failover, an `export` that replaces a part with a pending removal is refused by the ctime of its own `_SUCCESS` | Open, no fix tried. `test_export_that_replaces_a_pending_removal_survives_a_failover` |
+| After a failover, an `export` that replaces a part with a pending removal is refused by the ctime of its own `_SUCCESS` | Fixed: only the ctime of a confirmed `_SUCCESS` counts. `MarkerOfAnUnsuccessfulAttemptDoesNotCountAsARestore`, `test_export_that_replaces_a_pending_removal_survives_a_failover` |
 | An `export` without `--replace` overwrote a restored part that its worker had kept, while another worker's removal was pending | Fixed: each worker may replace only what its own pending removal lists. `test_export_does_not_replace_a_restored_part_whose_removal_has_ended` |
 | The removal of all exports of a job waits for the reference workers of any one | Open, no fix tried. It needs a removal for each export; without the wait, a restored part is lost. `test_deferred_removal_does_not_wait_for_the_holder_of_another_export` |
-| An `export` is still refused if the pending `unexport` had another spelling, or selected by age | Open, no fix tried. `test_export_replaces_a_part_whose_removal_by_age_is_pending` |
+| An `export` is still refused if the pending `unexport` had another spelling, or selected by age | Open, no fix tried. Such an `export` asks no reference worker, so it would overwrite a restored part in more cases. `test_export_replaces_a_part_whose_removal_is_pending_under_another_path` |
 
 ## Restores that neither the ctime nor a reference worker revealed
 
@@ -84,8 +84,18 @@ catalog lacks the report of that export or of a rollback. The ctime is not used 
 in a replacement's backup. A deferred removal takes one more task, or up to nine if no reference worker has completed its
 own, and waits while the workers that it may inspect are down.
 
-The catalog has no record of an export of 0.4.1, and a dead worker cannot be asked, so `nodes remove` does not guard it.
-That has an expected failure.
+## Open: the holder of an export of 0.4.1
+
+The catalog has no record of such an export, and a dead worker cannot be asked, so `nodes remove` does not guard it. The
+command deletes no file. The expected failure is `test_holder_of_an_export_without_a_record_is_removed_only_by_force`.
+
+| Remedy | Result |
+| --- | --- |
+| List the exports of every live worker after each export job, as for a draining one | Tried. After the worker's death, `unexport` could not update its listing, so `nodes remove` was refused for an export that was gone. The expected failure stayed, because its files appear after the listing |
+| Require `--force` for every dead worker of an upgraded catalog | Not built. `--force` also skips the check for unavailable datasets |
+| Create the missing records at each worker's first registration | Not built. Such an export counts as a copy, whose replacement drops no record, so the refusals would outlast it |
+
+No remedy covers a worker that was down before the upgrade, since no other has a record of its files.
 
 ## Tests
 

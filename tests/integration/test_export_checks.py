@@ -14,7 +14,7 @@ from harness.disk_images import use_disk_images
 from harness.exports import list_export_directories, list_exported_files, read_export, restart_with_roots
 from harness.exports import export_one_file
 from harness.exports import count_started_tasks, read_markers, restart_with_permission_checks, wait_for_tasks
-from harness.program import EXIT_FAILED, EXIT_NOT_FOUND, EXIT_REFUSED
+from harness.program import BINARY, EXIT_FAILED, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
 from harness.waiting import wait_until
 
@@ -245,6 +245,20 @@ def test_group_can_read_an_export_under_any_umask(start_cluster):
     cluster.run("export", "data", "nights/1")
     [directory] = list_export_directories(cluster, "nights")
     assert all(path.stat().st_mode & stat.S_IRGRP for path in [directory, *directory.rglob("*")])
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a directory to another group")
+def test_export_inherits_the_group_of_its_root_under_any_umask(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.put_bytes("data", RECORDS)
+    cluster.stop()
+    root = cluster.list_disks(0)[0] / "export"
+    os.chown(root, 0, 4321)
+    root.chmod(0o2750)
+    command = ["setpriv", "--bounding-set=-fsetid", BINARY, "cluster", "start", "--directory", cluster.directory]
+    subprocess.run(command, check=True, umask=0o077)
+    cluster.run("export", "data", "night")
+    assert {path.stat().st_gid for path in root.rglob("*")} == {4321}
 
 
 def test_export_that_lies_only_on_a_down_worker_is_reported(start_cluster):

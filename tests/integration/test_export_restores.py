@@ -4,6 +4,7 @@ import glob
 import os
 import shutil
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -115,3 +116,26 @@ def test_returning_worker_removes_an_export_after_its_own_rollback(start_cluster
         cluster.run("unexport", "night")
         cluster.start()
         wait_until(lambda: not list_export_directories(cluster), "the export is gone")
+
+
+def test_export_that_replaces_a_pending_removal_survives_a_failover(start_cluster):
+    """The failover races with the job's commit."""
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS)
+    cluster.run("export", "data", "night")
+    marker = cluster.list_disks(1)[0] / "export/night/_SUCCESS"
+    inode = marker.stat().st_ino
+    cluster.kill_workers_and_wait(1)
+    cluster.run("unexport", "night")
+    cluster.kill_workers_and_wait(0)
+    cluster.start_process("worker", 1)
+    wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker 1 is up")
+    export = cluster.spawn("export", "data", "night")
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline:
+        with suppress(FileNotFoundError):
+            if marker.stat().st_ino != inode:
+                break
+    cluster.kill("coordinator", 0)
+    cluster.start_process("coordinator", 0)
+    export.wait()

@@ -2,16 +2,15 @@
 
 import os
 import shutil
-import subprocess
 import time
-from contextlib import suppress
 
 import pytest
 
+from harness.disk_images import use_disk_images
 from harness.exports import list_export_directories, list_exported_files, restart_with_roots, wait_for_tasks
 from harness.exports import export_one_file
 from harness.mounts import mount_bindfs, requires_fuse
-from harness.program import BINARY
+from harness.program import EXIT_FAILED
 from harness.records import make_records
 from harness.small_disks import mount_tmpfs
 from harness.waiting import wait_until
@@ -156,31 +155,17 @@ def test_deferred_removal_does_not_wait_for_the_holder_of_another_export(start_c
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a removal with the same spelling counts")
-def test_export_replaces_a_part_whose_removal_by_age_is_pending(start_cluster):
+@pytest.mark.parametrize("arguments", [[".", "--older-than", "0s"], ["night/"]], ids=["by-age", "trailing-slash"])
+def test_export_replaces_a_part_whose_removal_is_pending_under_another_path(start_cluster, arguments):
     cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
     cluster.put_bytes("data", RECORDS)
     cluster.run("export", "data", "night")
     cluster.kill_workers_and_wait(1)
-    cluster.run("unexport", ".", "--older-than", "0s")
+    cluster.run("unexport", *arguments)
     cluster.kill_workers_and_wait(0)
     cluster.start_process("worker", 1)
     wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker 1 is up")
     cluster.run("export", "data", "night")
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a directory to another group")
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a chmod by a process outside the group clears S_ISGID")
-def test_export_inherits_the_group_of_its_root_under_any_umask(start_cluster):
-    cluster = start_cluster(nodes=1, disks=1)
-    cluster.put_bytes("data", RECORDS)
-    cluster.stop()
-    root = cluster.list_disks(0)[0] / "export"
-    os.chown(root, 0, 4321)
-    root.chmod(0o2750)
-    command = ["setpriv", "--bounding-set=-fsetid", BINARY, "cluster", "start", "--directory", cluster.directory]
-    subprocess.run(command, check=True, umask=0o077)
-    cluster.run("export", "data", "night")
-    assert {path.stat().st_gid for path in root.rglob("*")} == {4321}
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="an absolute directory may be the root of any export")
@@ -196,25 +181,33 @@ def test_unexport_by_age_does_not_wait_for_an_export_into_another_directory(star
     wait_until(lambda: not (root / "old/night/_SUCCESS").exists(), "the removal has begun", 10)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="its own _SUCCESS counts as a restored one")
-def test_export_that_replaces_a_pending_removal_survives_a_failover(start_cluster):
-    """The failover races with the job's commit."""
-    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the mount of a root itself is remembered")
+@pytest.mark.parametrize("is_below_root", [True, False], ids=["below-a-root", "never-seen-mounted"])
+def test_unexport_takes_no_unmounted_volume_for_empty(start_cluster, is_below_root):
+    cluster = start_cluster(nodes=1, disks=1)
     cluster.put_bytes("data", RECORDS)
-    cluster.run("export", "data", "night")
-    marker = cluster.list_disks(1)[0] / "export/night/_SUCCESS"
-    inode = marker.stat().st_ino
-    cluster.kill_workers_and_wait(1)
-    cluster.run("unexport", "night")
-    cluster.kill_workers_and_wait(0)
-    cluster.start_process("worker", 1)
-    wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker 1 is up")
-    export = cluster.spawn("export", "data", "night")
-    deadline = time.monotonic() + 30
-    while time.monotonic() < deadline:
-        with suppress(FileNotFoundError):
-            if marker.stat().st_ino != inode:
-                break
-    cluster.kill("coordinator", 0)
-    cluster.start_process("coordinator", 0)
-    export.wait()
+    mount_point = cluster.directory / "root/volume"
+    with use_disk_images(cluster, [mount_point]) as [image]:
+        restart_with_roots(cluster, lambda _: [mount_point.parent])
+        cluster.run("export", "data", "volume/night")
+        image.unmount()
+        if not is_below_root:
+            restart_with_roots(cluster, lambda _: [mount_point])
+        cluster.run("unexport", ".", "--older-than", "0s", expected_exit_code=EXIT_FAILED)
+
+
+@requires_fuse
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each mount of a volume counts with all of its space")
+def test_export_that_exceeds_a_shared_volume_is_refused_before_it_is_written(start_cluster, tmp_path):
+    """Two mounts of the volume stand for two machines."""
+    cluster = start_cluster(nodes=2, disks=1, threads=1)
+    cluster.put_bytes("data", RECORDS)
+    volume = tmp_path / "volume"
+    with mount_tmpfs(volume, len(RECORDS) * 9 // 10):
+        with mount_bindfs(volume, tmp_path / "mount-0"), mount_bindfs(volume, tmp_path / "mount-1"):
+            try:
+                restart_with_roots(cluster, lambda index: [tmp_path / f"mount-{index}"])
+                cluster.run("export", "data", "night", expected_exit_code=None)
+                assert not (volume / "night").exists()
+            finally:
+                cluster.stop()

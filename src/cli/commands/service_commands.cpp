@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include "cli/commands/commands.h"
 #include "coordinator/server/run_coordinator.h"
 #include "net/security/credentials.h"
@@ -76,8 +78,11 @@ void add_service_commands(Context& context, Command root) {
   add_process_command(root, "coordinator", [&context](const std::string& path) {
     coordinator::run_coordinator(path, context.get_stop_token());
   });
-  add_process_command(root, "worker",
-                      [&context](const std::string& path) { worker::run_worker(path, context.get_stop_token()); });
+  add_process_command(root, "worker", [&context](const std::string& path) {
+    // The group may read exports. A later chmod would clear the S_ISGID of a directory whose group is not the worker's.
+    ::umask(::umask(S_IRWXG | S_IRWXO) & ~(S_IRGRP | S_IXGRP));
+    worker::run_worker(path, context.get_stop_token());
+  });
 
   const Command credentials = root.add_command("credentials", "Manage the credentials of a cluster and its clients",
                                                {"credentials create --directory credentials --host 10.0.0.5"});

@@ -31,7 +31,7 @@ void link_file(const fs::path& source_directory, const fs::path& target_director
   io::File::open_for_reading(source_directory / name)->link(target_directory / name);
 }
 
-// Consumers in the worker's group may read an export, whatever the umask is.
+// Consumers in the worker's group may read an export, whatever mode a default ACL has left.
 void add_group_permissions(const fs::path& path, mode_t permissions) {
   struct stat status {};
   if (io::get_file_system().stat(path, status) != 0 ||
@@ -144,7 +144,7 @@ bool ExportDirectory::may_replace(const pb::ExportMarker& marker) const {
   if (task_->mode() != pb::ExportTask::create) return true;
   const auto removal = task_->removed_exports().find(get_export_id(marker));
   if (removal != task_->removed_exports().end() && !find_current_copy_id(path_, marker) &&
-      !may_be_restored_since(path_, removal->second)) {
+      !(holds_confirmed_export() && may_be_restored_since(path_, removal->second))) {
     return true;
   }
   if (task_->base_job_id().empty()) return false;

@@ -415,6 +415,18 @@ TEST_F(ExportReplacementTest, LinkOfAnInterruptedBackupDoesNotCountAsARestore) {
   EXPECT_TRUE(read_directory().empty());
 }
 
+TEST_F(ExportReplacementTest, MarkerOfAnUnsuccessfulAttemptDoesNotCountAsARestore) {
+  const auto make_creation = [this] {
+    ExportDirectory directory = make_replacement(4, pb::ExportTask::inspect);
+    tasks_.back().set_mode(pb::ExportTask::create);
+    (*tasks_.back().mutable_removed_exports())[1] = 0;
+    return directory;
+  };
+  EXPECT_THROW(make_creation().inspect(), RefusedError);
+  run_steps(list_replacement_steps(2));
+  EXPECT_THAT(make_creation().inspect().export_ids(), ElementsAre(1));
+}
+
 TEST_F(ExportDirectoryTest, CompletedAttemptCannotBeClaimedAgain) {
   run_steps(list_steps(make_attempt(1), "records"));
   EXPECT_THROW(make_attempt(1).claim(), SupersededError);
