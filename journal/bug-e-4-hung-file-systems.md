@@ -47,3 +47,4 @@ Emulation files are read without a deadline. An absolute glob with a wildcard ab
 **Delay of the start.** With `io_timeout` at 6 s, a hung disk delayed the start by 16 s on an idle machine too: 10 s to resolve the
 links in its path, and then 6 s to open it. That left 4 s of the 20 s in `test_worker_starts_while_one_of_its_disks_hangs`.
 The resolution of a disk's path now also ends at `io_timeout`, so that start takes 12 s. The default of 60 s is unaffected.
+`test_resolution_of_a_hung_disk_path_ends_at_io_timeout` fails without this.

@@ -15,7 +15,7 @@ from harness.clients import NamedClient, list_audit_events
 from harness.mounts import mount_cluster, requires_fuse
 from harness.nightly_script import SCRIPT_TIMEOUT_SECONDS, NightlyScript
 from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
-from harness.records import make_records
+from harness.records import assert_same_records, make_records
 from harness.waiting import wait_until
 
 RECORDS = make_records(20_000)
@@ -92,7 +92,9 @@ def test_worker_refuses_a_download_whose_lease_has_expired(start_cluster):
     cluster.run("generate", "input", "--records", 1_000_000)
     cluster.throttle_workers("2MB/s")
     download = NamedClient(cluster, "reader", "analyst").spawn("get", "input", "-")
-    assert download.process.stdout.read(1)
+    # Invocation.wait() would miss the bytes in the buffer of process.stdout.
+    first_byte = download.process.stdout.raw.read(1)
+    assert first_byte
     download.process.send_signal(signal.SIGSTOP)
     cluster.throttle_workers("1GB/s")
     try:
@@ -105,3 +107,4 @@ def test_worker_refuses_a_download_whose_lease_has_expired(start_cluster):
     # The client reads the rest under a new lease.
     assert len(list_audit_events(cluster, client="analyst", action="read_dataset")) > 1
     assert download.exit_code == 0
+    assert_same_records(first_byte + download.stdout, cluster.get_bytes("input"))

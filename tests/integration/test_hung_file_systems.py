@@ -301,6 +301,21 @@ def test_worker_starts_while_one_of_its_disks_hangs(start_cluster, tmp_path):
         wait_until(lambda: cluster.list_nodes()["worker-0"]["state"] != "down", "worker 0 is up", timeout_seconds=20)
 
 
+def test_resolution_of_a_hung_disk_path_ends_at_io_timeout(start_cluster, tmp_path):
+    """Each of the 16 paths takes io_timeout=100ms. At the 10 s of other paths, they would take 160 s."""
+    cluster = start_cluster(nodes=1, disks=1, failure_timeout="3s")
+    stop_worker_and_disable_emulation(cluster)
+    mount_point = cluster.list_disks(0)[0]
+    disks = [str(mount_point / f"disk-{index}") for index in range(16)]
+    cluster.configure("worker", 0, io_timeout="100ms", disks=disks)
+    log_path = Path(cluster.get_process("worker", 0)["log"])
+    with mount_bindfs(tmp_path, mount_point) as daemon:
+        pause_daemon(daemon)
+        cluster.start_process("worker", 0)
+        wait_until(lambda: "waiting_for_disks" in log_path.read_text(), "the worker waits", timeout_seconds=60)
+        cluster.kill("worker", 0)
+
+
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="queued writes take all of the memory for transfers")
 def test_writes_to_a_frozen_disk_delay_no_reader_of_another_disk(start_cluster, tmp_path):
     """The reads race with the writes for the memory, so the expected failure is not strict."""

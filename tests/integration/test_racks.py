@@ -109,6 +109,7 @@ def test_slow_uplinks_keep_parity_in_racks_that_are_too_few_to_survive_one(start
     assert not cluster.run_json("sort", "small", "output", "--parity", "--dry-run")["is_rack_local"]
     status = cluster.run_json("sort", "input", "output", timeout_seconds=WAIT_TIMEOUT_SECONDS)
     assert "parity_inside_racks" in status["counters"]
+    assert "member_evicted" not in status["counters"]
     assert cluster.list_datasets()["output"]["tolerated_loss_count"] == 2
 
 
@@ -119,6 +120,7 @@ def test_output_behind_slow_uplinks_survives_a_rack_when_the_sort_succeeds(start
     for arguments in (["sort", "input", "other", "--dry-run"], ["plan", "input"]):
         prediction = cluster.run_json(*arguments)
         assert not prediction["is_rack_local"] and prediction["bottleneck"] == "uplink"
+    assert not cluster.run_json("sort", "input", "input", "--replace", "--dry-run")["is_rack_local"]
     status = cluster.run_json("sort", "input", "output", "--replace", timeout_seconds=WAIT_TIMEOUT_SECONDS)
     assert survives_rack_loss(cluster, "output")
     assert not {"parity_inside_racks", "member_evicted"} & set(status["counters"])

@@ -10,6 +10,7 @@ from chaos.feeds import KEY, KEY_SIZE, MergeModel, count_feed_records, make_feed
 from chaos.workload import compute_digest
 from harness.program import EXIT_UNAVAILABLE
 from harness.records import make_key_arguments
+from harness.waiting import wait_until
 
 MERGED = "merged"
 REFERENCE = "reference"
@@ -60,9 +61,11 @@ class MergeClients:
             paths[0].write_bytes(self.feeds[name].tobytes())
             options += paths
         else:
-            paths = self.write_import_files(name, random)
-            if not paths:
-                return False
+            paths = wait_until(
+                lambda: self.write_import_files(name, random),
+                f"{IMPORT_FILE_COUNT} random workers have room for the feed {name}",
+                self.workload.profile.client_timeout_seconds,
+            )
             options += ["--glob", name]
         fields = {"label": "load", "name": name, "request": {"method": method}}
         operation = self.workload.run_command(command, name, *options, "--record-format", "binary", **fields)
