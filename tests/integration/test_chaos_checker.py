@@ -108,6 +108,18 @@ def test_refusal_after_the_start_is_rejected(history, operations):
     assert_violation(history, "refusals")
 
 
+@pytest.mark.parametrize(
+    "state, output, is_rejected",
+    [("failed", "output", False), ("succeeded", "output", True), ("failed", "other", True)],
+)
+def test_refused_export_needs_a_failed_writer_of_its_input(history, operations, state, output, is_rejected):
+    history.final_jobs["first"]["state"] = state
+    operations["first_sort"].name = output
+    error = "input output lacks the result of the earlier job first, which has ended"
+    vars(operations["repeated_export"]).update(exit_code=3, response={}, error=error)
+    assert any("check_exports" in violation for violation in list_violations(history)) == is_rejected
+
+
 def test_output_of_a_failed_job_is_rejected(history, operations):
     vars(operations["second_sort"]).update(exit_code=1, response={"state": "failed"})
     history.operations.remove(operations["repeated_sort"])

@@ -111,8 +111,9 @@ def test_worker_that_missed_a_rerun_removes_the_earlier_export(cluster):
 
 @pytest.mark.parametrize("interruption", ["cancel", "loss_of_the_only_replica"])
 def test_unsuccessful_export_leaves_no_marker_and_is_retried(cluster, interruption):
-    cluster.configure("coordinator", 0, input_wait_timeout="0s")
-    cluster.restart("coordinator", 0)
+    if interruption == "loss_of_the_only_replica":
+        cluster.configure("coordinator", 0, input_wait_timeout="0s")
+        cluster.restart("coordinator", 0)
     cluster.put_bytes("data", RECORDS, "--replace", "--replicas", 1)
     start_blocked_export(cluster)
     if interruption == "cancel":

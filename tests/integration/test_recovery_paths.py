@@ -10,7 +10,7 @@ from harness.mounts import mount_bindfs, requires_fuse
 from harness.network import COORDINATORS, Network
 from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records, split_records
 from harness.small_disks import mount_tmpfs, resize_disk
-from harness.sort_passes import wait_for_passes
+from harness.sort_passes import count_passes, wait_for_passes
 from harness.waiting import wait_until
 
 # Large enough to spill.
@@ -164,8 +164,42 @@ def test_worker_is_lost_while_chunks_are_fetched(cluster, lost_index):
     assert counters["member_lost"] == 1 and (lost_index == FAULTY_INDEX or counters["bytes_fetched"] > 0)
 
 
+def check_loss_of_offload_target(cluster, output_replica_count):
+    cluster.kill("worker", PEER_INDEX)
+    cluster.throttle_workers(DISK_BANDWIDTH)
+    counters = finish_sort(cluster)
+    assert "member_evicted" not in counters
+    # The target may have finished its own range, and is then not a lost member.
+    recovery_event = "finished_ranges_lost" if output_replica_count == 1 else "replicas_copied"
+    assert counters.get("member_lost", int(recovery_event in counters)) == 1
+
+
+def try_start_sort_with_slow_merge(start_cluster, output_replica_count):
+    """Slows a worker once the merge has begun. Returns None if a fifth of the records had been merged by then."""
+    cluster = start_small_cluster(start_cluster)
+    load_input(cluster)
+    submit_sort(cluster, output_replica_count)
+    cluster.wait_for_status(JOB_ID, lambda status: status["phase"] == "merge" or count_passes(status) > 1, "it merges")
+    cluster.throttle_workers("500kB/s", [FAULTY_INDEX])
+    if count_passes(cluster.run_json("status", JOB_ID)) < 1.2:
+        return cluster
+    cluster.destroy()
+    return None
+
+
+@pytest.mark.parametrize("output_replica_count", [1, 2])
+def test_target_of_offloaded_output_is_lost(start_cluster, output_replica_count):
+    cluster = wait_until(
+        lambda: try_start_sort_with_slow_merge(start_cluster, output_replica_count), "the fault meets the merge", 300
+    )
+    cluster.wait_for_status(JOB_ID, lambda status: "output_offloaded" in status["counters"], "output is offloaded")
+    # The other three workers reach 1.75 passes without the slow one.
+    wait_for_passes(cluster, JOB_ID, min(count_passes(cluster.run_json("status", JOB_ID)) + 0.2, 1.7))
+    check_loss_of_offload_target(cluster, output_replica_count)
+
+
 @pytest.mark.parametrize("output_replica_count, slow_bandwidth", [(1, "250kB/s"), (2, "500kB/s")])
-def test_target_of_offloaded_output_is_lost(cluster, output_replica_count, slow_bandwidth):
+def test_target_of_offloaded_output_is_lost_after_its_own_merge(cluster, output_replica_count, slow_bandwidth):
     load_input(cluster)
     # The planner does not know of this, so the worker gets a whole range, and lags from the start of its merge.
     cluster.throttle_workers(slow_bandwidth, [FAULTY_INDEX])
@@ -175,13 +209,7 @@ def test_target_of_offloaded_output_is_lost(cluster, output_replica_count, slow_
         return "output_offloaded" in status["counters"] and status["nodes"][FAULTY_INDEX]["output_record_count"] > 2e4
 
     cluster.wait_for_status(JOB_ID, has_offloaded_stripes, "output is offloaded", timeout_seconds=180)
-    cluster.kill("worker", PEER_INDEX)
-    cluster.throttle_workers(DISK_BANDWIDTH)
-    counters = finish_sort(cluster)
-    assert "member_evicted" not in counters
-    # The target may have finished its own range, and is then not a lost member.
-    recovery_event = "finished_ranges_lost" if output_replica_count == 1 else "replicas_copied"
-    assert counters.get("member_lost", int(recovery_event in counters)) == 1
+    check_loss_of_offload_target(cluster, output_replica_count)
 
 
 @pytest.fixture
