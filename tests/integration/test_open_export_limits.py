@@ -103,7 +103,7 @@ def test_distinct_files_on_two_new_fuse_volumes_are_imported(start_cluster, tmp_
                 cluster.stop()
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a rollback changes the ctime, as a restore does")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rollback changes the ctime, as a restore does")
 def test_deferred_removal_takes_an_export_that_a_rollback_has_restored(start_cluster, tmp_path):
     cluster = start_cluster(nodes=2, disks=1, threads=1, failure_timeout="3s")
     page_size = os.sysconf("SC_PAGESIZE")
@@ -129,7 +129,7 @@ def test_deferred_removal_takes_an_export_that_a_rollback_has_restored(start_clu
             cluster.stop()
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a worker that is down may still have the export")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker that is down may still have the export")
 def test_unexport_ignores_an_earlier_export_that_a_consumer_has_deleted(start_cluster):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
     holder_index = export_one_file(cluster, "night")
@@ -140,7 +140,7 @@ def test_unexport_ignores_an_earlier_export_that_a_consumer_has_deleted(start_cl
     cluster.run("unexport", "night")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="one task removes all exports of a job")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one task removes all exports of a job")
 def test_deferred_removal_does_not_wait_for_the_holder_of_another_export(start_cluster):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
     cluster.put_bytes("data", RECORDS, "--replicas", 3)
@@ -168,7 +168,7 @@ def test_export_replaces_a_part_whose_removal_is_pending_under_another_path(star
     cluster.run("export", "data", "night")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="an absolute directory may be the root of any export")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an absolute directory may be the root of any export")
 def test_unexport_by_age_does_not_wait_for_an_export_into_another_directory(start_cluster):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
     root = cluster.directory / "shared"

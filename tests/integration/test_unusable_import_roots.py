@@ -208,7 +208,7 @@ def test_rerun_fails_if_an_unreadable_directory_hides_a_mirror(start_cluster):
         path.parent.chmod(0o755)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the directory may have new input")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory may have new input")
 def test_rerun_ignores_an_unrelated_directory_after_the_input_is_deleted(start_cluster):
     cluster = start_cluster(nodes=3, disks=1)
     restart_with_permission_checks(cluster)
