@@ -33,3 +33,15 @@ def test_closed_descriptor_is_refused_although_the_client_reuses_its_number(clus
         with (tmp_path / "stdout").open("wb") as stdout:
             invocation = cluster.spawn(*[argument.format(path) for argument in arguments], stdout=stdout)
             assert path in invocation.wait(expected_exit_code=EXIT_INVALID_INPUT).stderr
+
+
+@pytest.mark.parametrize("arguments", [["sort-file", "/dev/stdin", "-"], ["put", "input", "/dev/stdin"]])
+def test_path_of_stdin_does_not_read_a_consumed_header_again(cluster, tmp_path, arguments):
+    (tmp_path / "input").write_bytes(RECORDS)
+    with (tmp_path / "input").open("rb", buffering=0) as stdin:
+        stdin.read(100)
+        assert "offset=100" in cluster.spawn(*arguments, stdin=stdin).wait(expected_exit_code=EXIT_INVALID_INPUT).stderr
+        stdin.seek(0)
+        result = cluster.spawn(*arguments, stdin=stdin).wait()
+    output = cluster.get_bytes("input") if arguments[0] == "put" else result.stdout
+    assert_same_records(sort_records(output), sort_records(RECORDS))
