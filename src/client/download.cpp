@@ -58,7 +58,9 @@ class Downloader {
       : transfer_(transfer), dataset_(dataset), manifest_(dataset.get_manifest()), output_(output) {}
 
   void download(const DownloadOptions& options, const std::stop_token& stop) {
-    read_with_retries([&](const Sources& sources) { select_ranges(sources, options, stop); }, /*position=*/0, stop);
+    avoids_unreachable_holders_ = true;
+    select_ranges(options, stop);
+    avoids_unreachable_holders_ = options.key_lines.has_value();
     transfer_.set_total_bytes(output_offsets_.back());
     if (!ranges_.empty()) output_.is_seekable() ? download_to_file(stop) : download_to_stream(stop);
     const pb::DatasetHeader& header = manifest_.header();
@@ -99,16 +101,26 @@ class Downloader {
     }
   }
 
-  void select_ranges(const Sources& sources, const DownloadOptions& options, const std::stop_token& stop) {
-    const auto fetch_records = [&](const pb::Partition& partition, std::uint64_t first_record,
-                                   std::uint64_t record_count, const std::stop_token& fetch_stop) {
+  KeySearch::RecordFetcher make_fetcher(const Sources& sources) const {
+    return [this, &sources](const pb::Partition& partition, std::uint64_t first_record, std::uint64_t record_count,
+                            const std::stop_token& fetch_stop) {
       const auto reader = create_reader(sources, partition, first_record, record_count, kLookupReaderBytes, fetch_stop);
       std::string records;
       while (const Buffer buffer = reader->read_next(fetch_stop))
         records.append(reinterpret_cast<const char*>(buffer.data()), buffer.size());
       return records;
     };
-    for (auto& [range, content] : select_records(*sources.manifest, options, fetch_records, stop)) {
+  }
+
+  void select_ranges(const DownloadOptions& options, const std::stop_token& stop) {
+    const auto run_search = [&](const std::function<void(KeySearch&)>& search, const std::uint64_t& position) {
+      const auto search_sources = [&](const Sources& sources) {
+        KeySearch key_search(*sources.manifest, make_fetcher(sources));
+        search(key_search);
+      };
+      read_with_retries(search_sources, position, stop);
+    };
+    for (auto& [range, content] : select_records(manifest_, options, run_search, stop)) {
       ranges_.push_back(range);
       range_contents_.push_back(std::move(content));
       output_offsets_.push_back(output_offsets_.back() + range.record_count * manifest_.header().record_size());
@@ -242,18 +254,21 @@ class Downloader {
   std::unique_ptr<storage::PartitionReader> create_reader(const Sources& sources, const pb::Partition& partition,
                                                           std::uint64_t first_record, std::uint64_t record_count,
                                                           std::size_t memory_bytes, const std::stop_token& stop) const {
-    const storage::PartitionReader::Options options{manifest_.header().dataset_id(),
-                                                    manifest_.header().record_size(),
-                                                    first_record,
-                                                    record_count,
-                                                    memory_bytes,
-                                                    sources.parity};
+    const storage::PartitionReader::Options options{.dataset_id = manifest_.header().dataset_id(),
+                                                    .record_size = manifest_.header().record_size(),
+                                                    .first_record = first_record,
+                                                    .record_count = record_count,
+                                                    .memory_bytes = memory_bytes,
+                                                    .parity = sources.parity,
+                                                    .avoids_unreachable_holders = avoids_unreachable_holders_};
     return std::make_unique<storage::PartitionReader>(transfer_.get_context(), options, partition, sources.addresses,
                                                       stop);
   }
 
   Transfer& transfer_;
   PinnedDataset& dataset_;
+  // Set while there is a reader for each key. It changes only while no stream runs.
+  bool avoids_unreachable_holders_ = false;
   // Its placement may be outdated.
   const pb::Manifest& manifest_;
   const DownloadOutput& output_;

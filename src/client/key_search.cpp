@@ -127,12 +127,15 @@ void KeySearch::narrow_by_index(const pb::KeyIndex& index, Bounds& bounds, const
     }
   } catch (const UnavailableError& error) {
     spdlog::debug("key_index_unreadable error={}", quote_log_value(error.what()));
+    const MutexLock lock(mutex_);
+    unreadable_file_ids_.insert(index.file().id());
   }
 }
 
 std::shared_future<std::string> KeySearch::fetch_index_bytes(const pb::DataFile& file, std::uint64_t offset,
                                                              std::size_t size, const std::stop_token& stop) {
   const MutexLock lock(mutex_);
+  if (unreadable_file_ids_.contains(file.id())) throw UnavailableError("an earlier read of the key index has failed");
   if (index_cache_.size() == kMaxCachedReadCount) index_cache_.clear();
   std::shared_future<std::string>& bytes = index_cache_[{file.id(), offset, size}];
   if (bytes.valid()) return bytes;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <future>
 #include <map>
+#include <set>
 #include <stop_token>
 
 #include "client/key_range.h"
@@ -54,6 +55,8 @@ class KeySearch {
   Mutex mutex_;
   // By file ID, offset and size.
   std::map<std::array<std::uint64_t, 3>, std::shared_future<std::string>> index_cache_ GUARDED_BY(mutex_);
+  // No further part of these is fetched, because each attempt could wait for a silent worker.
+  std::set<std::uint64_t> unreadable_file_ids_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::client

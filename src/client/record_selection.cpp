@@ -109,7 +109,7 @@ void sort_and_remove_nested(std::vector<FoundRecords>& selection) {
 }  // namespace
 
 std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const DownloadOptions& options,
-                                         const KeySearch::RecordFetcher& fetch_records, const std::stop_token& stop) {
+                                         const SearchRunner& run_search, const std::stop_token& stop) {
   if (options.partition_index && std::cmp_greater_equal(*options.partition_index, manifest.partitions_size())) {
     throw InvalidInputError("partition={} does not exist: dataset {} has partition_count={}", *options.partition_index,
                             options.name, manifest.partitions_size());
@@ -117,12 +117,12 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const Dow
   const std::vector<KeyLine> lines = options.key_lines ? split_key_lines(*options.key_lines) : std::vector<KeyLine>();
   const std::vector<KeyRange> ranges = resolve_ranges(manifest.header(), options, lines);
   const std::vector<record::KeyField> fields = record::convert_key_fields(manifest.header().key());
-  KeySearch search(manifest, fetch_records);
   std::vector<FoundRecords> selection;
   std::size_t held_bytes = 0;
   std::set<std::size_t> unmatched_line_numbers;
   Mutex mutex;
-  const auto search_range = [&](const KeyRange& range, bool is_probe, const std::stop_token& thread_stop) {
+  const auto search_range = [&](KeySearch& search, const KeyRange& range, bool is_probe,
+                                const std::stop_token& thread_stop) {
     bool has_records = false;
     for (int index = 0; index < manifest.partitions_size(); ++index) {
       if (options.partition_index && std::cmp_not_equal(index, *options.partition_index)) continue;
@@ -139,10 +139,10 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const Dow
   // Concurrent searches are far apart in the list, so that they use different disks even if it is sorted.
   const std::size_t thread_count = std::min(kSearchThreadCount, ranges.size());
   const std::size_t distance = divide_rounding_up(ranges.size(), kSearchThreadCount);
-  const auto search_position = [&](std::size_t position, const std::stop_token& thread_stop) {
+  const auto search_position = [&](KeySearch& search, std::size_t position, const std::stop_token& thread_stop) {
     const std::size_t index = position % thread_count * distance + position / thread_count;
     if (index >= ranges.size()) return;
-    const bool has_records = search_range(ranges[index], /*is_probe=*/false, thread_stop);
+    const bool has_records = search_range(search, ranges[index], /*is_probe=*/false, thread_stop);
     if (lines.empty()) return;
     if (has_records) return check_matched_line(lines[index]);
     {
@@ -152,10 +152,26 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const Dow
     if (options.query.is_hex) return;
     check_unmatched_line(lines[index], fields, [&](const std::vector<std::string>& values) {
       const std::optional<KeyRange> range = try_resolve_range(manifest.header(), values);
-      return range && search_range(*range, /*is_probe=*/true, thread_stop);
+      return range && search_range(search, *range, /*is_probe=*/true, thread_stop);
     });
   };
-  run_in_parallel(thread_count * distance, thread_count, search_position, stop);
+  // A key whose search has failed midway adds some of its ranges twice, which sort_and_remove_nested() undoes.
+  std::vector<bool> is_searched(thread_count * distance);
+  std::uint64_t first_pending_position = 0;
+  const auto search_pending_positions = [&](KeySearch& search) {
+    const std::uint64_t first_position = first_pending_position;
+    const auto search_offset = [&](std::size_t offset, const std::stop_token& thread_stop) {
+      const std::size_t position = first_position + offset;
+      MutexLock lock(mutex);
+      if (is_searched[position]) return;
+      run_unlocked(lock, [&] { search_position(search, position, thread_stop); });
+      is_searched[position] = true;
+      while (first_pending_position < is_searched.size() && is_searched[first_pending_position])
+        ++first_pending_position;
+    };
+    run_in_parallel(is_searched.size() - first_position, thread_count, search_offset, stop);
+  };
+  run_search(search_pending_positions, first_pending_position);
   if (selection.empty()) check_unmatched_file(lines, manifest.header().key_size());
   if (!unmatched_line_numbers.empty() && options.on_unmatched_keys) {
     options.on_unmatched_keys({.unmatched_count = unmatched_line_numbers.size(),

@@ -1,5 +1,7 @@
 """put and get outlast broken connections, returning workers and the pauses of other clients."""
 
+import fcntl
+import re
 import signal
 import subprocess
 from contextlib import closing
@@ -12,7 +14,8 @@ from harness.exports import list_export_directories, read_export, submit_blocked
 from harness.network import CLIENTS, Network
 from harness.program import EXIT_FAILED
 from harness.puts import wait_for_phase
-from harness.records import assert_same_records, make_records
+from harness.records import assert_same_records, make_records, sort_records
+from harness.stored_files import set_repair_delay
 from harness.small_disks import resize_disk, use_small_disks
 from harness.waiting import wait_until
 
@@ -38,6 +41,59 @@ def test_get_uses_a_worker_that_has_returned_since_its_start(start_cluster, prot
     cluster.start()
     cluster.kill("worker", 2)
     assert_same_records(client.wait().stdout, RECORDS)
+
+
+def prepare_lookup(start_cluster, tmp_path, node_count, *protection):
+    """Returns the cluster, the arguments of a `get` of 6,000 keys, and its expected output."""
+    cluster = start_cluster(nodes=node_count, disks=1, failure_timeout="3s")
+    set_repair_delay(cluster, "1h")
+    cluster.put_bytes("input", RECORDS)
+    cluster.run("sort", "input", "sorted", *protection)
+    records = [RECORDS[offset:offset + 100] for offset in range(0, len(RECORDS), 5000)]
+    (tmp_path / "keys").write_text("".join(record[:10].hex() + "\n" for record in records))
+    return cluster, ["get", "sorted", "-", "--hex", "--keys-from", tmp_path / "keys"], sort_records(b"".join(records))
+
+
+def count_received_bytes(client):
+    sockets = subprocess.check_output(["ss", "--tcp", "--info", "--oneline", "--processes"], text=True)
+    return sum(map(int, re.findall(rf"pid={client.process.pid},.* bytes_received:(\d+)", sockets)))
+
+
+def wait_for_further_bytes(client, byte_count):
+    min_bytes = count_received_bytes(client) + byte_count
+    wait_until(lambda: count_received_bytes(client) > min_bytes, f"the client has received {min_bytes} bytes")
+
+
+def test_lookup_of_many_keys_outlasts_a_rolling_reboot(start_cluster, tmp_path):
+    cluster, arguments, expected = prepare_lookup(start_cluster, tmp_path, 3, "--replicas", 2)
+    cluster.throttle_workers("1MB/s")
+    cluster.kill_workers_and_wait(0)
+    client = cluster.spawn(*arguments)
+    # A pipe of the default size could fill with the warnings of the failovers.
+    fcntl.fcntl(client.process.stderr, fcntl.F_SETPIPE_SZ, 2**20)
+    for source_index, rebooted_index in ((1, 1), (0, 2)):
+        wait_for_connection(cluster, client, source_index)
+        wait_for_further_bytes(client, 4_000_000)
+        # The client learns of each return only together with the next loss.
+        client.process.send_signal(signal.SIGSTOP)
+        try:
+            cluster.start()
+            cluster.kill_workers_and_wait(rebooted_index)
+        finally:
+            client.process.send_signal(signal.SIGCONT)
+    cluster.throttle_workers("1GB/s")
+    assert_same_records(client.wait().stdout, expected)
+
+
+def test_lookup_of_many_keys_waits_only_once_for_a_silent_worker(start_cluster, tmp_path):
+    cluster, arguments, expected = prepare_lookup(start_cluster, tmp_path, 6, "--parity")
+    cluster.set_disk_fault(0, 0, "hang")
+    client = cluster.spawn(*arguments)
+    wait_for_connection(cluster, client, 0)
+    cluster.pause("worker", 0)
+    assert_same_records(client.wait().stdout, expected)
+    # The worker has about 1,000 of the keys, and 64 are searched at once.
+    assert client.stderr.count("replica_failover") < 500
 
 
 @pytest.mark.core

@@ -109,7 +109,10 @@ struct PartitionReader::State {
     if (failure_count == 0 || piece.file_index != pieces[next_piece_index].file_index) {
       std::stable_partition(file.sources.begin(), file.sources.end(), [&](const Source& source) {
         // A worker stays unreachable until a call succeeds, and rebuilding costs too much to go on without trying one.
-        if (file.protected_file != nullptr && !failed_addresses.contains(source.address)) return true;
+        if (file.protected_file != nullptr && !avoids_unreachable_holders &&
+            !failed_addresses.contains(source.address)) {
+          return true;
+        }
         return source.address.empty() || !context.peers->is_unreachable(source.address);
       });
     }
@@ -181,6 +184,7 @@ struct PartitionReader::State {
 
   StorageContext context;
   std::shared_ptr<ParitySources> parity;
+  bool avoids_unreachable_holders = false;
   std::set<std::string> failed_addresses;
   std::vector<FileSources> files;
   std::vector<Extent> pieces;
@@ -210,6 +214,7 @@ PartitionReader::PartitionReader(const StorageContext& context, const Options& o
   }
   state_->context = context;
   state_->parity = options.parity;
+  state_->avoids_unreachable_holders = options.avoids_unreachable_holders;
   for (const pb::DataFile& file : partition.files()) state_->add_file(file, options, addresses);
   const bool is_degraded = std::ranges::any_of(state_->files, [](const State::FileSources& file) {
     return file.protected_file != nullptr && file.sources.size() == 1;
