@@ -24,7 +24,3 @@ already removed or replaced, as long as a lease held it. A generation without a 
 still improve it, or if it needs a draining worker (`test_repair_succeeds_beside_a_corrupt_generation_without_a_name`).
 
 **Tests.** test_repair_of_held_generations.py, and `test_open_file_of_a_removed_dataset_outlasts_two_losses_with_a_repair_between` in test_mount_faults.py.
-
-**Open.** An independent tester of the fixes, which is a model, found this; no fix was tried.
-Since a repair rereads the bad replicas of held generations, it fails for one that stays bad, under the dataset's name.
-Expected failure: `test_repair_ignores_a_corrupt_removed_dataset` in test_open_fault_limits.py.

@@ -5,6 +5,7 @@
 #include "io/paths.h"
 #include "io/small_file.h"
 #include "util/clock.h"
+#include "util/crc32.h"
 #include "util/error.h"
 #include "util/json.h"
 #include "util/logging.h"
@@ -17,6 +18,12 @@ namespace fs = std::filesystem;
 constexpr std::uint32_t kLeaderFileVersion = 1;
 constexpr const char* kFileName = "leader.json";
 constexpr std::chrono::seconds kWriteTimeout{1};
+
+std::uint32_t compute_leader_crc32(pb::StoredLeader leader) {
+  leader.clear_crc32();
+  const std::string bytes = leader.SerializeAsString();
+  return compute_crc32(std::as_bytes(std::span(bytes)));
+}
 
 void write_leader(const fs::path& path, const pb::StoredLeader& leader, std::future<void> previous_write) {
   // get() would rethrow an exception of the previous write in this one, and so in all later ones.
@@ -38,6 +45,9 @@ LeaderStore::LeaderStore(DirectoryLister list_directories) : list_directories_(s
       const auto leader = parse_json<pb::StoredLeader>(io::read_small_file(path));
       if (leader.format_version() != kLeaderFileVersion) {
         throw CorruptionError("format_version={}, expected {}", leader.format_version(), kLeaderFileVersion);
+      }
+      if (leader.has_crc32() && leader.crc32() != compute_leader_crc32(leader)) {
+        throw CorruptionError("crc32={}, expected {}", leader.crc32(), compute_leader_crc32(leader));
       }
       // A disk that has been away may have an outdated list. The longer one omits fewer workers.
       if (leader.worker_names().names_size() > worker_names_.names_size()) worker_names_ = leader.worker_names();
@@ -73,6 +83,7 @@ void LeaderStore::start_write(const fs::path& directory, std::uint64_t catalog_i
   for (const auto& [other_id, other] : leaders_) {
     if (other_id != catalog_id) *leader.add_other_leaders() = other;
   }
+  leader.set_crc32(compute_leader_crc32(leader));
   std::future<void>& write = writes_[directory];
   write = std::async(std::launch::async, write_leader, directory / kFileName, std::move(leader), std::move(write));
 }

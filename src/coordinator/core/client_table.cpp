@@ -10,6 +10,10 @@ constexpr std::int64_t kMaxClockSkewMs = std::int64_t{24} * 3600 * 1000;
 
 constexpr std::int64_t kClockToleranceMs = 2000;
 
+// In place of the time of a restore. The workers must be able to return to their previous catalog, because the new one
+// may stem from a mistyped catalog_prefix.
+constexpr std::int64_t kNotRestoredUnixMs = -1;
+
 pb::Revocations encode_revocations(const net::RevocationTimes& times) {
   pb::Revocations revocations;
   revocations.mutable_revoked_unix_ms()->insert(times.begin(), times.end());
@@ -35,7 +39,7 @@ void ClientTable::check_creation_time(const net::ClientIdentity& client) {
   pb::ClientStatus& status = clients_[client.name];
   status.set_name(client.name);
   if (std::ranges::count(status.postdated_unix_ms(), client.created_unix_ms) == 0) {
-    const bool has_revocation = status.revoked_unix_ms() > 0 || is_catalog_restored();
+    const bool has_revocation = status.revoked_unix_ms() > 0 || has_previous_catalog();
     const std::int64_t max_unix_ms =
         std::max(term_.environment.get_unix_ms() + kClockToleranceMs, status.created_unix_ms());
     if (!has_revocation || client.created_unix_ms <= max_unix_ms) return;
@@ -73,6 +77,15 @@ pb::ClientStatus ClientTable::stage_revocation(const std::string& name, std::int
     throw InvalidInputError("unix_ms={} is more than a day ahead of the leader's unix_ms={}", caller_unix_ms, unix_ms);
   }
   return stage_revocation_until(name, std::max(unix_ms, caller_unix_ms));
+}
+
+bool ClientTable::is_catalog_restored() const {
+  return has_previous_catalog() && clients_.at(net::kAllClientNames).created_unix_ms() != kNotRestoredUnixMs;
+}
+
+void ClientTable::stage_catalog_loss() {
+  clients_[net::kAllClientNames].set_created_unix_ms(kNotRestoredUnixMs);
+  stage_revocation_until(net::kAllClientNames, term_.environment.get_unix_ms());
 }
 
 pb::ClientStatus ClientTable::stage_revocation_until(const std::string& name, std::int64_t unix_ms) {

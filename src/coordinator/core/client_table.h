@@ -18,8 +18,12 @@ class ClientTable {
   // learn of it after the commit. Throws InvalidInputError.
   pb::ClientStatus stage_revocation(const std::string& name, std::int64_t caller_unix_ms);
 
-  // A restore leaves its revocation of all names.
-  bool is_catalog_restored() const { return clients_.contains(net::kAllClientNames); }
+  // For a new catalog whose workers have had another one, with revocations that it lacks. Revokes all tokens.
+  void stage_catalog_loss();
+
+  bool is_catalog_restored() const;
+  // Whether the catalog was restored or follows a lost one. Both leave a revocation of all names.
+  bool has_previous_catalog() const { return clients_.contains(net::kAllClientNames); }
   pb::ClientList list_clients() const;
 
  private:

@@ -112,6 +112,14 @@ struct Coordinator::State {
 
   // A new leader must await every worker that a client can have seen, and must recognize a snapshot that lacks one.
   void commit_new_workers(const pb::Registration& registration, std::size_t previous_worker_count) {
+    const auto& known_leaders = registration.known_leaders();
+    if (previous_worker_count == 0 && !cluster.clients.has_previous_catalog() && !known_leaders.empty() &&
+        std::ranges::count(known_leaders, term.catalog_id, &pb::StoredLeader::catalog_id) == 0) {
+      term.record_event("", "catalog_replaced",
+                        fmt::format("the catalog is empty, but worker {} has had another one; all tokens are revoked",
+                                    registration.worker()));
+      cluster.clients.stage_catalog_loss();
+    }
     if (cluster.clients.is_catalog_restored()) {
       cluster.membership.adopt_workers(registration.worker_names());
     } else {

@@ -52,7 +52,8 @@ void ClientIdentity::check_not_revoked(const RevocationTimes& revocations) const
   };
   if (is_revoked_by(name)) throw AuthenticationError("the token of client {} has been revoked", name);
   if (is_revoked_by(kAllClientNames)) {
-    throw AuthenticationError("the token of client {} was revoked by a restore of the catalog; create a new one", name);
+    throw AuthenticationError(
+        "the token of client {} was revoked by a restore or loss of the catalog; create a new one", name);
   }
 }
 
