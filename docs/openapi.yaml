@@ -1023,6 +1023,7 @@ components:
         write_failure: {type: string, description: "Not empty if the disk is read-only because a write has failed."}
         is_stalled: {type: boolean, description: "The disk hangs, or is far slower than the worker's others, and gets no new files."}
         is_unresponsive: {type: boolean, description: "The disk is stalled, and a request has run on it for 10 s."}
+        scan_failure: {type: string, description: "Not empty if the worker could not read the directory of some dataset."}
     NodeUsage:
       description: >-
         Cumulative counters of one worker: since process start in a heartbeat, since task start in a task report.

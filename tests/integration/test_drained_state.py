@@ -2,6 +2,7 @@
 
 import pytest
 from harness.disk_images import use_disk_images
+from harness.exports import restart_with_permission_checks
 from harness.program import EXIT_FAILED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 from harness.stored_files import (
@@ -150,6 +151,22 @@ def test_retirement_reports_the_copies_on_a_read_only_disk(cluster):
         image.remount_read_only()
         error = cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_REFUSED).stderr
         assert f"cannot delete its copies in {image.mount_point}" in error
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_retirement_reports_a_dataset_directory_that_the_worker_cannot_enter(cluster, is_removed):
+    cluster.put_bytes("data", RECORDS)
+    directory = list_data_files(cluster, 0)[0].parent
+    cluster.stop()
+    directory.chmod(0)
+    try:
+        restart_with_permission_checks(cluster)
+        if is_removed:
+            cluster.run("rm", "data")
+        error = cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_REFUSED).stderr
+        assert "cannot delete its copies" in error and directory.name in error
+    finally:
+        directory.chmod(0o700)
 
 
 def test_retirement_deletes_the_managed_copy_of_a_mirrored_import(cluster):

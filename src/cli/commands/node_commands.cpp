@@ -44,11 +44,13 @@ void check_draining_node(const std::string& worker, const pb::NodeStatus& node) 
 
 void refuse_unwritable_disks(const pb::NodeStatus& node) {
   for (const pb::DiskStatus& disk : node.disks()) {
-    if (disk.failure().empty() && disk.write_failure().empty()) continue;
+    std::string failure = disk.failure().empty() ? disk.write_failure() : disk.failure();
+    if (failure.empty()) failure = disk.scan_failure();
+    if (failure.empty()) continue;
     throw RefusedError(
         "no dataset needs worker {} any more, but it cannot delete its copies in {}: {}; stop the worker, erase that "
         "disk, and run `nodes remove`",
-        node.name(), disk.directory(), disk.failure().empty() ? disk.write_failure() : disk.failure());
+        node.name(), disk.directory(), failure);
   }
 }
 
@@ -91,7 +93,11 @@ void retire_node(Context& context, const std::string& worker) {
     }
     if (failed_repair && !node.dependent_datasets().empty()) report_job(context, *failed_repair);
     check_draining_node(worker, node);
-    if (node.state() == pb::NodeStatus::drained && !node.is_deleting()) return refuse_unwritable_disks(node);
+    // The deletion of a dataset with an unreadable directory never ends.
+    const bool is_deleting = node.is_deleting() && std::ranges::all_of(node.disks(), [](const pb::DiskStatus& disk) {
+                               return disk.scan_failure().empty();
+                             });
+    if (node.state() == pb::NodeStatus::drained && !is_deleting) return refuse_unwritable_disks(node);
     std::string message;
     if (!node.remaining_jobs().empty()) {
       message = fmt::format("waiting for the jobs [{}], which may have written to the worker\n",

@@ -208,7 +208,14 @@ pb::DiskStatus Disk::get_status() const {
   status.set_is_stalled(status.failure().empty() && is_stalled());
   status.set_is_unresponsive(status.is_stalled() && get_backlog().running_seconds >= kUnresponsiveSeconds);
   status.set_current_bytes_per_second(get_bytes_per_second());
+  const MutexLock lock(scan_failure_mutex_);
+  status.set_scan_failure(scan_failure_);
   return status;
+}
+
+void Disk::set_scan_failure(std::string message) {
+  const MutexLock lock(scan_failure_mutex_);
+  scan_failure_ = std::move(message);
 }
 
 bool Disk::is_usable() const { return dispatcher_->get_failure().empty(); }

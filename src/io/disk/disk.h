@@ -109,6 +109,8 @@ class Disk {
   std::uint64_t get_available_bytes() const;
   // All fields except disk_id, which comes from io/disk_marker.h.
   pb::DiskStatus get_status() const;
+  // Sets DiskStatus.scan_failure.
+  void set_scan_failure(std::string message);
   // See DirectoryMonitor::query_state().
   FileStatus query_marker_status() const { return monitor_.query_state().marker; }
   const std::filesystem::path& get_directory() const { return directory_; }
@@ -155,6 +157,8 @@ class Disk {
   mutable Mutex mutex_;
   // By file system ID. Entries are never removed.
   std::map<std::uint64_t, std::shared_ptr<DiskDispatcher>> external_dispatchers_ GUARDED_BY(mutex_);
+  mutable Mutex scan_failure_mutex_;
+  std::string scan_failure_ GUARDED_BY(scan_failure_mutex_);
 };
 
 }  // namespace pipesort::io

@@ -10,6 +10,7 @@
 #include "util/hex.h"
 #include "util/logging.h"
 #include "util/random_id.h"
+#include "util/utf8.h"
 
 namespace pipesort::storage {
 namespace {
@@ -132,7 +133,8 @@ ManagedDirectory::ManagedDirectory(io::Disk& disk) : disk_(disk) {
 
 void ManagedDirectory::scan() {
   const MutexLock directory_lock(directory_mutex_);
-  auto [datasets, damaged_files] = disk_.run_setup_call(std::bind_front(scan_disk, disk_.get_directory()));
+  auto [datasets, damaged_files, failure] = disk_.run_setup_call(std::bind_front(scan_disk, disk_.get_directory()));
+  disk_.set_scan_failure(std::move(failure));
   const MutexLock lock(mutex_);
   datasets_ = std::move(datasets);
   damage_log_.replace_files(std::move(damaged_files));
@@ -147,6 +149,7 @@ ManagedDirectory::ScanResult ManagedDirectory::scan_disk(const fs::path& disk_di
       if (const auto dataset_id = parse_id(path.filename()))
         result.datasets[*dataset_id] = scan_dataset(disk_directory, *dataset_id, result.damaged_files);
     } catch (const IoError& error) {
+      result.failure = replace_invalid_utf8(error.what());
       spdlog::error("dataset_directory_unreadable error={}", quote_log_value(error.what()));
     }
   });

@@ -91,6 +91,8 @@ class ManagedDirectory {
   struct ScanResult {
     std::map<std::uint64_t, Dataset> datasets;
     std::map<std::uint64_t, pb::DamagedFile> damaged_files;
+    // The error of the last unreadable dataset directory.
+    std::string failure;
   };
 
   // Requires a known dataset.

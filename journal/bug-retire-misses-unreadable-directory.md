@@ -1,0 +1,13 @@
+# A retirement left the files of a directory that the worker cannot enter
+
+**Found by.** An independent tester of the operator's tools, which is a model.
+
+**Symptom.** A worker had once run as root. Under its service user, `nodes retire` exited with 0, and those files stayed. After an `rm` of such a dataset, it never ended.
+
+**Cause.** The scan of the disk only logged the unreadable directory, so the leader knew of no files there. Their failed deletion is never confirmed.
+
+**Fix.** The disk's status has that error as `scan_failure`. Once all data has moved, `retire` names it and exits with 3, as for a read-only disk, without waiting for deletions.
+
+**Cost.** One more field of a disk in the API. The error stays until the disk is scanned again, as at the worker's restart.
+
+**Test.** `test_retirement_reports_a_dataset_directory_that_the_worker_cannot_enter` in test_drained_state.py.
