@@ -19,6 +19,16 @@ which protects congested members from eviction, is unchanged.
 **Cost.** A slow worker is marked up to one heartbeat interval later, which is a tenth of `failure_timeout`. Two workers
 that become slow together are thus somewhat more likely to leave in separate rounds.
 
-**Open.** An independent tester of the fixes, which is a model, found this; no fix was tried.
-With heartbeats out of phase, each of the two rounds removes only the first of three slow workers, also before this fix.
-Expected failure: `test_sort_leaves_out_three_slow_links` in test_open_fault_limits.py.
+## Three slow links took three rounds
+
+**Found by.** An independent tester of the fixes, which is a model.
+
+**Symptom and cause.** With heartbeats out of phase, each of the two rounds removed only the first of three slow workers that
+had enough evidence, also before the fix above. The sort then ran at the pace of the third.
+
+**Fix.** While another member is blamed, a job's last removal waits for up to 2 s.
+
+**Cost.** That delay. With a `failure_timeout` above 20 s, heartbeats can be further apart than that.
+
+**Test.** `SlowMemberOfEightTest.LastRemovalWaitsForAMemberThatIsProvenSlowAMomentLater` fails without the delay. It replaces
+the tester's case on 12 workers, which depends on real time. That case timed out without the fix, and passed in 3 of 3 runs with it.

@@ -29,6 +29,7 @@ the file has another. The tests are `test_rebuilt_partition_passes_to_a_live_wor
 
 **Tests.** test_repair_without_parity_space.py, and `test_drain_keeps_the_parity_if_too_few_failure_domains_stay`.
 
-**Open.** An independent tester of the fixes, which is a model, found this; no fix was tried.
-`move_repair_copy_to_front` takes the last copy even if its worker is down and the original's worker is draining.
-Expected failure: `test_partition_of_a_draining_worker_stays_on_a_live_worker` in test_open_fault_limits.py.
+**Residue.** An independent tester of the fixes, which is a model, drained a worker, and lost the holders of two copies in turn.
+The last copy kept the partition, although its worker was down. A repair now moves a usable copy to the end, provided that the
+original is usable, so that the first usable replica stays the same. It deletes nothing.
+`test_partition_of_a_draining_worker_stays_on_a_live_worker` fails without that.

@@ -100,3 +100,21 @@ def test_partition_passes_back_to_its_original_if_the_copy_is_lost(start_cluster
     mounts = mount_workers(cluster, 3)
     del mounts[copy_index]
     assert_partitions_are_local_once(mounts)
+
+
+def test_partition_of_a_draining_worker_stays_on_a_live_worker(start_cluster, mount_workers):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    set_repair_delay(cluster, "1h")
+    cluster.put_bytes("input", RECORDS)
+    cluster.run("sort", "input", "data", "--parity")
+    cluster.run("nodes", "drain", "worker-1")
+    cluster.run("repair", expected_exit_code=None)
+    first_index = get_node_index(list_locations(cluster)[1][-1])
+    cluster.kill_workers_and_wait(first_index)
+    cluster.run("repair", expected_exit_code=None)
+    cluster.start()
+    second_index = 2 - first_index
+    cluster.kill_workers_and_wait(second_index)
+    cluster.run("repair", expected_exit_code=None)
+    owners = ["part-0000001.dat" in os.listdir(mount / ".local/data") for mount in mount_workers(cluster, 3)]
+    assert owners.count(True) == 1 and not owners[second_index]

@@ -11,7 +11,7 @@ from harness.network import Network
 from harness.program import EXIT_REFUSED
 from harness.puts import start_parity_put, start_stream_put
 from harness.records import assert_same_records, make_records
-from harness.small_disks import resize_disk, use_small_disks
+from harness.small_disks import resize_disk, set_free_space, use_small_disks
 from harness.waiting import wait_until
 
 RECORDS = make_records(100_000)
@@ -266,3 +266,18 @@ def test_parity_is_encoded_without_a_worker_that_is_cut_off_from_its_peers(start
             assert cluster.list_datasets()["input"]["tolerated_loss_count"] == 2
         cluster.kill_workers_and_wait(0, 1)
         assert_same_records(cluster.get_bytes("input"), expected_records)
+
+
+def test_generate_waits_for_the_reserved_space_of_its_parity(start_cluster):
+    """Each worker has 100 MB, of which a put reserves 70 MB. The records take 20 MB, and their parity twice as much."""
+    with use_small_disks(start_cluster(nodes=3, disks=1, memory="64MiB")) as cluster:
+        set_free_space(cluster, 100e6)
+        request = {"job_id": "other", "put": {"name": "other", "expected_bytes": 210_000_000, "replica_count": 1}}
+        Api(cluster).call("POST", "/v1/jobs", request)
+        cluster.wait_for_status("other", lambda status: status["state"] == "running", "it has its reservation")
+        cluster.run("generate", "data", "--records", 600_000, "--parity", "--job-id", "load", "--detach")
+        wait_until(lambda: (status := cluster.run_json("status", "load", expected_exit_code=None))["state"] == "failed"
+                   or (status["state"] == "queued" and status.get("counters")), "the job waits or has failed")
+        cluster.run("cancel", "other")
+        cluster.run("wait", "load")
+        assert cluster.list_datasets()["data"]["tolerated_loss_count"] == 2

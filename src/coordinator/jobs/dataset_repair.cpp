@@ -36,6 +36,23 @@ bool needs_original_domains(const pb::Manifest& manifest, const WorkerMap& worke
          });
 }
 
+// A mount assigns a file with parity to its last copy. Moves a usable copy there, if the original is usable too and so
+// stays the first usable replica. Returns whether the manifest has changed.
+bool move_usable_copies_to_back(pb::Manifest& manifest, const WorkerMap& workers) {
+  bool has_changed = false;
+  for (pb::DataFile* file : list_files(manifest)) {
+    auto& replicas = *file->mutable_replicas();
+    const auto is_usable = [&](int index) { return is_replica_usable(workers, file->id(), replicas[index]); };
+    const int last_index = replicas.size() - 1;
+    for (int index = last_index - 1; index > 0 && is_usable(0) && !is_usable(last_index); --index) {
+      if (!is_usable(index) || replicas[index].has_imported() || replicas[last_index].has_imported()) continue;
+      replicas.SwapElements(index, last_index);
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
 }  // namespace
 
 DatasetRepair::DatasetRepair(JobContext& context, ManifestPointer manifest, bool should_scrub)
@@ -65,6 +82,8 @@ void DatasetRepair::start_next_step() {
   if (pb::Manifest manifest = *manifest_; remove_superseded_replicas(manifest, lacks_parity()) > 0)
     commit_manifest(std::move(manifest));
   if (pb::Manifest manifest = *manifest_; copy_count_ > 0 && update_home_workers(manifest, context_.get_workers()))
+    commit_manifest(std::move(manifest));
+  if (pb::Manifest manifest = *manifest_; has_parity() && move_usable_copies_to_back(manifest, context_.get_workers()))
     commit_manifest(std::move(manifest));
   if (start_key_indexes()) return;
   remove_draining_key_indexes();

@@ -16,7 +16,8 @@ CoordinatorOptions make_options_with_one_round() {
 
 class SlowMemberTest : public ClusterTest, public testing::WithParamInterface<pb::Slowness::Part> {
  protected:
-  SlowMemberTest() : ClusterTest(make_options_with_one_round(), kSlowDiskBytesPerSecond) {}
+  explicit SlowMemberTest(std::size_t worker_count = kWorkerCount)
+      : ClusterTest(make_options_with_one_round(), kSlowDiskBytesPerSecond, worker_count) {}
 
   void slow_down_worker(std::size_t index) { cluster_.get_worker(index).load.slow_part = GetParam(); }
   bool is_marked(int index) { return !get_leader().list_nodes().nodes(index).slowness().empty(); }
@@ -162,6 +163,26 @@ TEST_P(SlowMemberTest, JobEndsAtMostTwoRoundsForSlowMembers) {
     cluster_.run_until("the worker is marked", [&] { return is_marked(index); });
   }
   EXPECT_EQ(get_counter(expect_success("sort"), "member_slow"), 2);
+}
+
+class SlowMemberOfEightTest : public SlowMemberTest {
+ protected:
+  SlowMemberOfEightTest() : SlowMemberTest(/*worker_count=*/8) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(SlowMember, SlowMemberOfEightTest, testing::Values(pb::Slowness::link, pb::Slowness::cpu),
+                         [](const auto& info) { return pb::Slowness::Part_Name(info.param); });
+
+TEST_P(SlowMemberOfEightTest, LastRemovalWaitsForAMemberThatIsProvenSlowAMomentLater) {
+  generate_input(kWorkerCount);
+  submit_sort("sort", 1);
+  slow_down_worker(0);
+  cluster_.run_until("the first worker leaves", [&] { return cluster_.counters["member_slow"] > 0; });
+  cluster_.run_for(1);
+  slow_down_worker(1);
+  cluster_.run_for(1);
+  slow_down_worker(2);
+  EXPECT_EQ(get_counter(expect_success("sort"), "member_slow"), 3);
 }
 
 TEST_P(SlowMemberTest, ShortSlowdownHasNoConsequence) {

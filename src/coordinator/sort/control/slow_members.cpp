@@ -20,6 +20,8 @@ constexpr double kCheckIntervalSeconds = 0.5;
 constexpr double kEvidenceFraction = 0.05;
 // Below this, a link is cut off rather than congested.
 constexpr double kMinCongestedPace = 0.02;
+// Two heartbeat intervals at the default failure_timeout.
+constexpr double kMaxLastRemovalDelaySeconds = 2;
 
 // Returns whether some input file can be neither read nor rebuilt without `worker`.
 bool has_irreplaceable_input(const SortParameters& parameters, const WorkerMap& workers, const std::string& worker) {
@@ -54,14 +56,25 @@ std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remo
   const double min_slow_seconds =
       std::max(kRateWindowSeconds, kEvidenceFraction * (1 + get_scanned_fraction()) * predict_scan_seconds());
   std::map<std::uint32_t, pb::Slowness> chosen;
-  for (const auto& [index, suspect] : suspects_) {
-    if (!suspect.is_slow_now || suspect.slow_seconds < min_slow_seconds) continue;
+  bool has_pending_suspect = false;
+  for (auto& [index, suspect] : suspects_) {
+    // While the last removal is delayed, a member need not report again in the very check that ends the delay.
+    suspect.is_proven = suspect.is_blamed && suspect.slow_seconds >= min_slow_seconds &&
+                        (suspect.is_slow_now || (suspect.is_proven && delay_start_seconds_));
+    has_pending_suspect |= suspect.is_blamed && !suspect.is_proven;
+    if (!suspect.is_proven) continue;
     const std::string& name = members_.get_name(index);
     if (!context_.get_workers().at(name).slowness) context_.mark_worker_slow(name, suspect.slowness);
     if (progress_.slow_round_count() < kMaxSlowRoundCount && is_removal_faster(index, suspect.slowness)) {
       chosen[index] = suspect.slowness;
     }
   }
+  // Heartbeats are out of phase, and no round is left for a member that is proven slow a moment later.
+  if (!chosen.empty() && has_pending_suspect && progress_.slow_round_count() + 1 == kMaxSlowRoundCount) {
+    delay_start_seconds_ = delay_start_seconds_.value_or(check_seconds_);
+    if (check_seconds_ - *delay_start_seconds_ < kMaxLastRemovalDelaySeconds) return {};
+  }
+  delay_start_seconds_.reset();
   if (chosen.empty()) return {};
   const std::set<std::string> avoided_names =
       choose_avoided_workers(parameters_, context_.get_workers(), context_.get_space_ledger(), context_.get_job_id(),
@@ -106,8 +119,9 @@ void SlowMemberDetector::update_suspects(double elapsed_seconds) {
     // The means of a dead worker keep their last values until its failure timeout, while those of the others decay.
     const double report_seconds = workers[position]->load.get_report_seconds();
     const bool has_new_report = report_seconds > std::exchange(suspect.report_seconds, report_seconds);
-    suspect.is_slow_now = has_new_report && own_part != parts.workers.end();
-    if (own_part != parts.workers.end()) {
+    suspect.is_blamed = own_part != parts.workers.end();
+    suspect.is_slow_now = has_new_report && suspect.is_blamed;
+    if (suspect.is_blamed) {
       // The needed rate seems low while the other members only fill their buffers.
       const pb::Slowness previous = std::exchange(suspect.slowness, own_part->second);
       if (previous.part() == suspect.slowness.part() &&

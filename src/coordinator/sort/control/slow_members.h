@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "coordinator/core/resumable_job_context.h"
 #include "coordinator/sort/round_members.h"
@@ -30,6 +31,10 @@ class SlowMemberDetector {
  private:
   struct Suspect {
     pb::Slowness slowness;
+    // Whether the latest load report shows the part as slow.
+    bool is_blamed = false;
+    // Whether the latest check has found enough evidence.
+    bool is_proven = false;
     // Whether a load report that has arrived since the previous check shows the part as slow.
     bool is_slow_now = false;
     // WorkerLoad::get_report_seconds() at the previous check.
@@ -57,6 +62,8 @@ class SlowMemberDetector {
   // By member index.
   std::map<std::uint32_t, Suspect> suspects_;
   double check_seconds_ = context_.get_seconds();
+  // Present while the job's last removal waits for further suspects.
+  std::optional<double> delay_start_seconds_;
   const double planned_uplink_rate_ = find_min_uplink_rate();
 };
 

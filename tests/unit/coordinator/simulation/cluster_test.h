@@ -16,8 +16,8 @@ class ClusterTest : public testing::Test {
   static constexpr std::uint64_t kRecordCount = 96;
 
   explicit ClusterTest(const CoordinatorOptions& options = make_short_timeouts(),
-                       double disk_bytes_per_second = kFastDiskBytesPerSecond)
-      : cluster_(/*seed=*/1, kWorkerCount, options, disk_bytes_per_second) {}
+                       double disk_bytes_per_second = kFastDiskBytesPerSecond, std::size_t worker_count = kWorkerCount)
+      : cluster_(/*seed=*/1, worker_count, options, disk_bytes_per_second) {}
 
   Coordinator& get_leader() { return cluster_.get_leader(); }
 
