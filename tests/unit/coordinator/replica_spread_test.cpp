@@ -1,0 +1,36 @@
+#include "coordinator/health/replica_spread.h"
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+namespace pipesort::coordinator {
+namespace {
+
+// Both replicas have the same inode number, and their ctimes are `ctime_step_ns` apart.
+bool is_drain_of_mirror_detected(std::int64_t ctime_step_ns) {
+  pb::Manifest manifest;
+  pb::DataFile& file = *manifest.add_partitions()->add_files();
+  WorkerMap workers;
+  for (int index = 0; index < 2; ++index) {
+    const std::string name = "worker-" + std::to_string(index);
+    workers[name].failure_domain = name;
+    workers[name].is_draining = index == 0;
+    pb::Replica& replica = *file.add_replicas();
+    replica.set_worker(name);
+    replica.mutable_imported()->set_inode(12);
+    replica.mutable_imported()->set_ctime_ns((index + 1) * ctime_step_ns);
+  }
+  return has_draining_mirror(manifest, workers);
+}
+
+TEST(ReplicaSpreadTest, CtimesDistinguishMirrorsWithEqualInodes) {
+  EXPECT_TRUE(is_drain_of_mirror_detected(/*ctime_step_ns=*/1));
+}
+
+// An expected failure: release 0.2.0 has stored no ctime, so these mirrors equal the readers of one shared file.
+TEST(ReplicaSpreadTest, MirrorsOfRelease020WithEqualInodesAreDetected) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_drain_of_mirror_detected(/*ctime_step_ns=*/0)), "Actual: false");
+}
+
+}  // namespace
+}  // namespace pipesort::coordinator
