@@ -75,12 +75,29 @@ The leader's clock can only lower the limit, which protects a worker whose own c
 | Comparing the ctime with the mtime of the directory | Each claim of the worker changes that mtime |
 | Measuring the worker's offset at its return | The job's leader may be gone or corrected by then |
 
+## A second link, and failing inspections
+
+These were also found by reading the code, and then reproduced. In each, the returning worker deleted a part of a restored export.
+
+| Case | State | Test in test_export_restores.py |
+| --- | --- | --- |
+| `_SUCCESS` had a second hard link, as in a snapshot by `cp -al`, which turned the comparison of its ctime off | Fixed: only beside a backup or staging directory of pipesort. A link to an original now leaves it until the next `unexport` | `test_restore_in_place_survives_a_removal_if_the_marker_has_a_second_link` |
+| The fourth failed inspection of a reference worker counted as "not restored" | Fixed for a worker that has completed its removal: the ledger retries, and the part stays meanwhile | `test_removal_waits_for_a_reference_worker_with_an_unusable_root[False]` |
+| The same, if the reference worker's own cleanup is pending | Open. One failed disk keeps that cleanup pending and fails each inspection, so a wait would stop the removal from all other roots for good. Not tried | The case `True`, an expected failure |
+| The restore skipped the returning worker's equal files, and reached only a worker that is not asked | Open. Asking every holder needs up to 400 tasks for each returning worker, and would wait for any that is down. Not tried | `test_restore_on_one_of_two_reference_workers_keeps_the_missed_part[1]`, an expected failure |
+| The worker's clock was set back before a restore in place, which so got an earlier ctime than the export | Open. It needs the exact ctime of each directory, which is rejected above. The test shifts the clocks with libfaketime | `test_restore_in_place_survives_a_removal_after_the_worker_clock_is_set_back`, an expected failure |
+
+Both tests of the fixes failed without them. By reading only, a restore in place also goes unnoticed on a worker that has crashed
+within a replacement's backup, between its link to `_SUCCESS` and the removal of that file.
+
 ## Cost
 
 One `statx` and about 22 bytes of the marker for each file, and about 25 bytes of the ledger for each worker and each of
 its pending cleanups. `unexport` of a copy, or of an export of 0.4.1, needs all workers. A worker that misses a removal
 keeps an original until the next `unexport` if its `_SUCCESS` had a `chmod` after the worker's last export, or if the
-catalog lacks the report of that export or of a rollback. The ctime is not used while `_SUCCESS` has a second link, as
+catalog lacks the report of that export or of a rollback. The last two were reproduced, and have the expected failures
+`test_returning_worker_removes_an_export_after_a_catalog_restore` and `..._after_a_rollback_without_a_report`. No fix was tried,
+since any would delete by a ctime that nobody has confirmed. The ctime is not used while `_SUCCESS` may have a second link
 in a replacement's backup. A deferred removal takes one more task, or up to nine if no reference worker has completed its
 own, and waits while the workers that it may inspect are down.
 

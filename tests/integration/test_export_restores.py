@@ -5,17 +5,40 @@ import os
 import shutil
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
+from harness.backups import restore_under_new_prefix, run_catalog_command
 from harness.disk_images import use_disk_images
-from harness.exports import list_export_directories, restart_with_roots, submit_blocked_export, wait_for_tasks
+from harness.exports import (
+    count_started_tasks,
+    list_export_directories,
+    restart_with_roots,
+    submit_blocked_export,
+    wait_for_tasks,
+)
 from harness.program import EXIT_FAILED, EXIT_REFUSED
 from harness.records import make_records
 from harness.small_disks import mount_tmpfs
 from harness.waiting import wait_until
 
 RECORDS = make_records(30_000)
+
+
+class RestoredPartDeletedError(Exception):
+    pass
+
+
+class LeftoverPartError(Exception):
+    pass
+
+
+def check_restored_part(cluster, worker_index, directory):
+    # The first task of the job on that worker is its deferred removal.
+    wait_for_tasks(cluster, worker_index, "removal")
+    if not (directory / "_SUCCESS").exists():
+        raise RestoredPartDeletedError(directory)
 
 
 def check_restore_in_place_survives_removal(cluster, directory):
@@ -27,9 +50,19 @@ def check_restore_in_place_survives_removal(cluster, directory):
     while (directory / "_SUCCESS").stat().st_ctime_ns <= ctime_ns:
         shutil.copytree(backup, directory, dirs_exist_ok=True)
     cluster.start()
-    # The first task of the job on worker 1 is its deferred removal.
-    wait_for_tasks(cluster, 1, "removal")
-    assert (directory / "_SUCCESS").exists()
+    check_restored_part(cluster, 1, directory)
+
+
+def restart_with_clock_offset(cluster, monkeypatch, clock_offset, *stopped_processes):
+    """Applies to the coordinator and to each (role, index) of `stopped_processes`, also in the results of stat()."""
+    cluster.kill("coordinator", 0)
+    with monkeypatch.context() as context:
+        context.setenv("LD_PRELOAD", glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0])
+        context.setenv("FAKETIME", clock_offset)
+        context.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        for role, index in [("coordinator", 0), *stopped_processes]:
+            cluster.start_process(role, index)
+    cluster.start()
 
 
 @pytest.mark.parametrize("clock_offset", ["+0d", "+1d"])
@@ -37,13 +70,7 @@ def test_restore_in_place_survives_a_removal_by_a_leader_with_a_clock_offset(sta
     cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
     cluster.put_bytes("data", RECORDS)
     cluster.run("export", "data", "night")
-    cluster.kill("coordinator", 0)
-    with monkeypatch.context() as context:
-        context.setenv("LD_PRELOAD", glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0])
-        context.setenv("FAKETIME", clock_offset)
-        context.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
-        cluster.start_process("coordinator", 0)
-    cluster.start()
+    restart_with_clock_offset(cluster, monkeypatch, clock_offset)
     cluster.kill_workers_and_wait(1)
     check_restore_in_place_survives_removal(cluster, cluster.list_disks(1)[0] / "export/night")
 
@@ -139,3 +166,133 @@ def test_export_that_replaces_a_pending_removal_survives_a_failover(start_cluste
     cluster.kill("coordinator", 0)
     cluster.start_process("coordinator", 0)
     export.wait()
+
+
+def start_with_export(start_cluster, node_count):
+    """Returns the cluster, and each worker's directory of the export `night`. Its roots lie outside the disks."""
+    cluster = start_cluster(nodes=node_count, disks=1, failure_timeout="3s")
+    restart_with_roots(cluster, lambda index: [cluster.directory / f"root-{index}"])
+    cluster.put_bytes("data", RECORDS)
+    cluster.run("export", "data", "night")
+    return cluster, [cluster.directory / f"root-{index}" / "night" for index in range(node_count)]
+
+
+def remove_and_restore_part(cluster, worker_index, directory, **wait_options):
+    """The restore skips equal files, as rsync does, so it changes nothing on a worker that has missed the removal."""
+    backup = shutil.copytree(directory, cluster.directory / "backup")
+    cluster.run("unexport", "night", "--job-id", "removal", **wait_options)
+    if wait_options:
+        # A worker with an unusable root has a cleanup after the inspection and the removal.
+        wait_for_tasks(cluster, worker_index, "removal", 2)
+    shutil.copytree(backup, directory)
+
+
+def test_restore_in_place_survives_a_removal_if_the_marker_has_a_second_link(start_cluster):
+    cluster, directories = start_with_export(start_cluster, 2)
+    cluster.kill_workers_and_wait(1)
+    os.link(directories[1] / "_SUCCESS", cluster.directory / "link")
+    check_restore_in_place_survives_removal(cluster, directories[1])
+
+
+@pytest.mark.parametrize("has_pending_cleanup", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=RestoredPartDeletedError, reason="a worker with a pending cleanup is asked only four times"))])
+def test_removal_waits_for_a_reference_worker_with_an_unusable_root(start_cluster, has_pending_cleanup):
+    cluster, directories = start_with_export(start_cluster, 2)
+    root = directories[0].parent
+    if has_pending_cleanup:
+        cluster.configure("worker", 0, export_roots=[str(root), str(cluster.directory / "missing")])
+        cluster.restart("worker", 0)
+    cluster.kill_workers_and_wait(1)
+    wait_options = {"expected_exit_code": EXIT_FAILED} if has_pending_cleanup else {}
+    remove_and_restore_part(cluster, 0, directories[0], **wait_options)
+    hidden_root = root.rename(root.with_name("hidden"))
+    task_count = count_started_tasks(cluster, 0, "removal")
+    cluster.start()
+    wait_until(
+        lambda: not directories[1].exists() or (
+            not has_pending_cleanup and count_started_tasks(cluster, 0, "removal") > task_count + 4),
+        "the part is gone, or the fifth inspection has begun",
+        timeout_seconds=120,
+    )
+    hidden_root.rename(root)
+    if not has_pending_cleanup:
+        # A registration ends the backoff.
+        cluster.restart("worker", 1)
+    check_restored_part(cluster, 1, directories[1])
+
+
+@pytest.mark.parametrize("restored_index", [0, pytest.param(1, marks=pytest.mark.xfail(
+    strict=True, raises=RestoredPartDeletedError, reason="the first reference worker answers for all"))])
+def test_restore_on_one_of_two_reference_workers_keeps_the_missed_part(start_cluster, restored_index):
+    cluster, directories = start_with_export(start_cluster, 3)
+    cluster.kill_workers_and_wait(2)
+    remove_and_restore_part(cluster, restored_index, directories[restored_index])
+    cluster.start()
+    check_restored_part(cluster, 2, directories[2])
+
+
+@pytest.mark.xfail(strict=True, raises=RestoredPartDeletedError, reason="the restore's ctime precedes the export's")
+def test_restore_in_place_survives_a_removal_after_the_worker_clock_is_set_back(start_cluster, monkeypatch):
+    """The clocks of the leader and of worker 1 are a day ahead, the latter only until that worker stops."""
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS)
+    cluster.kill_workers_and_wait(1)
+    restart_with_clock_offset(cluster, monkeypatch, "+1d", ("worker", 1))
+    cluster.run("export", "data", "night")
+    cluster.kill_workers_and_wait(1)
+    check_restore_in_place_survives_removal(cluster, cluster.list_disks(1)[0] / "export/night")
+
+
+def check_missed_removal(cluster, worker_index, directory):
+    """The worker is down, and `directory` has its original part of the export `night`."""
+    cluster.wait_until_down(worker_index)
+    cluster.run("unexport", "night", "--job-id", "removal")
+    cluster.start()
+    wait_for_tasks(cluster, worker_index, "removal")
+    if (directory / "_SUCCESS").exists():
+        raise LeftoverPartError(directory)
+
+
+@pytest.mark.parametrize("is_export_in_backup", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=LeftoverPartError, reason="the restored catalog lacks the ctime of the export"))])
+def test_returning_worker_removes_an_export_after_a_catalog_restore(start_cluster, tmp_path, is_export_in_backup):
+    cluster, directories = start_with_export(start_cluster, 2)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    if not is_export_in_backup:
+        cluster.run("export", "data", "night", "--replace")
+        wait_until(lambda: not list(directories[1].glob(".*")), "the backup of the replaced export is gone")
+    restore_under_new_prefix(cluster, tmp_path / "backup")
+    cluster.kill("worker", 1)
+    check_missed_removal(cluster, 1, directories[1])
+
+
+def is_waiting_for_thaw(cluster, worker_index):
+    for path in Path(f"/proc/{cluster.get_process('worker', worker_index)['pid']}/task").glob("*/wchan"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            if path.read_text().startswith("percpu_rwsem_wait"):
+                return True
+    return False
+
+
+@pytest.mark.xfail(strict=True, raises=LeftoverPartError, reason="only the report of a rollback has its new ctime")
+def test_returning_worker_removes_an_export_after_a_rollback_without_a_report(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", make_records(90_000))
+    roots = [cluster.list_disks(index)[0] / "export" for index in range(3)]
+    with use_disk_images(cluster, roots[:2]) as images:
+        cluster.run("export", "data", "night")
+        submit_blocked_export(cluster, "job", "export", "data", "night", "--replace", "--job-id", "job")
+        images[1].freeze()
+        cluster.throttle_workers("1GB/s")
+        wait_until(lambda: list(roots[0].glob("night/.attempt-*/retired")), "worker 0 has made its backup")
+        wait_for_tasks(cluster, 0, "job")
+        images[0].freeze()
+        cluster.run("cancel", "job")
+        wait_until(lambda: is_waiting_for_thaw(cluster, 0), "worker 0 has begun its rollback")
+        cluster.kill("coordinator", 0)
+        for image in images:
+            image.thaw()
+        wait_until(lambda: not list(roots[0].glob("night/.*")), "worker 0 has ended its rollback")
+        cluster.kill("worker", 0)
+        cluster.start_process("coordinator", 0)
+        check_missed_removal(cluster, 0, roots[0] / "night")

@@ -362,10 +362,9 @@ void ExportLedger::handle_reference_report(std::uint64_t attempt, const std::str
   progress.restored_export_ids.insert(export_ids.begin(), export_ids.end());
   progress.task_id.reset();
   tasks_.release_task(report.task_id());
-  // An unusable root on each reference worker must not delay the cleanup for good.
-  if (!is_live || (may_retry_help(report) && progress.retry_count < kMaxReferenceWorkerCount)) {
-    return schedule_retry(progress);
-  }
+  // A root that has been unusable since the job keeps its worker's cleanup pending, and must not delay others for good.
+  const bool may_retry = !has_pending_cleanup || progress.retry_count < kMaxReferenceWorkerCount;
+  if (!is_live || (may_retry_help(report) && may_retry)) return schedule_retry(progress);
   start_task(attempt, worker);
 }
 

@@ -7,6 +7,7 @@
 #include "io/file.h"
 #include "io/file_system.h"
 #include "io/io_error.h"
+#include "io/paths.h"
 #include "storage/files/export_file_name.h"
 #include "util/fingerprint.h"
 #include "worker/tasks/export_marker.h"
@@ -90,10 +91,14 @@ std::optional<std::int64_t> find_marker_ctime_ms(const fs::path& directory) {
   return io::convert_status(status).ctime_ns / 1'000'000;
 }
 
-// The backup of an interrupted replacement has a second link, whose creation has changed the ctime.
 bool may_be_restored_since(const fs::path& directory, std::int64_t unix_ms) {
   const std::optional<EntryIdentity> marker = read_entry_identity(directory / kCompleteMarkerName);
-  return marker && marker->link_count == 1 && std::cmp_greater(marker->ctime_ns / 1'000'000, unix_ms);
+  if (!marker || std::cmp_less_equal(marker->ctime_ns / 1'000'000, unix_ms)) return false;
+  // The backup of an interrupted replacement has a second link, whose creation has changed the ctime.
+  const auto may_hold_backup = [](const std::string& name) {
+    return parse_backup_name(name) || parse_staging_name(name);
+  };
+  return marker->link_count == 1 || std::ranges::none_of(io::list_names(directory), may_hold_backup);
 }
 
 bool is_proven_copy(const fs::path& directory, const pb::ExportMarker& marker) {
