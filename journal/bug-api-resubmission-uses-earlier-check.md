@@ -5,11 +5,14 @@
 **Symptom.** A repeated `import --parity` got 503, because a paused worker had not confirmed its files. A file on another worker
 was corrected. The next submission returned the old job, and the dataset kept the old records.
 
-**Cause.** A pending check belongs to a `job_id` and a `submission_id`. The client sets the latter, but the manual of the API did
-not mention it. It now does.
+**Cause.** A pending check belongs to a `job_id` and a `submission_id`. Without the latter, a new submission has the same bytes as
+the retry that waits for a check, so it got listings from before its arrival.
 
-**Open.** Without that field, a new submission has the same bytes as the retry that waits for a check. Starting a check for each
-request was rejected without a trial: a request waits for 6 s, so a program of 0.4.1 whose listing takes longer would get 503
-forever.
+**Fix.** Such a request still waits for the earlier check, and accepts "outdated" from it. A success counts only after a second
+check, which starts after the request's arrival. The request waits for that for up to 60 s. Giving each request only its own
+check of 6 s was rejected, because a program whose listing takes longer would get 503 forever.
 
-**Test.** test_api_resubmission.py, with an expected failure for requests without the field.
+**Cost.** Without the field, a check that outlasts one request runs twice. One that outlasts 60 s, or the client's timeout,
+never confirms the job; the error then asks for a `submission_id`. The command line always sets one.
+
+**Test.** test_api_resubmission.py.

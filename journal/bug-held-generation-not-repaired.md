@@ -21,6 +21,7 @@ although the file was intact. A bad replica now counts as a need for repair too.
 
 **Regression.** Another independent tester, which is a model, found that `repair` then exited with 1 for a corrupt dataset that the operator had
 already removed or replaced, as long as a lease held it. A generation without a name now fails the job only if a copy or an encoding could
-still improve it, or if it needs a draining worker (`test_repair_succeeds_beside_a_corrupt_generation_without_a_name`).
+still improve it, or if it needs a draining worker (`test_repair_succeeds_beside_a_corrupt_generation_without_a_name`). That also covers
+a deleted generation that a lease from a restored backup holds, which a tester of the operator's tools, also a model, had met.
 
 **Tests.** test_repair_of_held_generations.py, and `test_open_file_of_a_removed_dataset_outlasts_two_losses_with_a_repair_between` in test_mount_faults.py.

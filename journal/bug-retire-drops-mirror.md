@@ -15,9 +15,10 @@ rejected, because any outage would then copy the files.
 **Cost.** The retirement copies the files. From then on, the dataset is repaired like any other with two replicas. Of
 three or more mirrors, only two copies are maintained.
 
-**Open.** An independent tester of the operator's tools, which is a model, retired a mirror of an import of 0.2.0, which has no ctimes. With equal inode numbers, its
-mirrors pass for the readers of one shared file, so only one copy remains. No fix was tried. Taking such files for mirrors would copy every shared import of that release at a retirement.
-The expected failure is `MirrorsOfRelease020WithEqualInodesAreDetected`.
+**Residue.** An independent tester of the operator's tools, which is a model, retired a mirror of an import of 0.2.0, which has no ctimes. With equal inode numbers, its
+mirrors passed for the readers of one shared file, so only one copy remained. Files without a ctime now count as mirrors
+(`MirrorsOfRelease020WithEqualInodesAreDetected`). As a cost, a retirement also raises the replica count of a shared import of that
+release to 2, and copies its files once fewer than two of its readers remain.
 
 **Tests.** `test_retirement_keeps_the_protection_of_a_default_mirrored_import` and
 `test_mirrored_import_survives_a_loss_after_the_retirement_of_both_mirrors` in test_drained_state.py.

@@ -2,13 +2,13 @@
 
 import pytest
 from harness.api import Api
+from harness.program import EXIT_NOT_FOUND
 from harness.waiting import wait_until
 
 OLD_RECORDS, NEW_RECORDS = b"o" * 1000, b"n" * 1000
 
 
-@pytest.mark.parametrize("has_submission_id", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="the request cannot be told from a retry of the pending one"))])
+@pytest.mark.parametrize("has_submission_id", [True, False])
 def test_submission_after_a_correction_does_not_use_an_earlier_check(start_cluster, has_submission_id):
     cluster = start_cluster(nodes=4, disks=1, failure_timeout="60s")
     api = Api(cluster)
@@ -28,3 +28,16 @@ def test_submission_after_a_correction_does_not_use_an_earlier_check(start_clust
     wait_until(lambda: submit_import(3).status != 503, "the input has been checked")
     cluster.run("wait", "night")
     assert cluster.get_bytes("raw") == NEW_RECORDS
+
+
+def test_retries_without_submission_id_get_the_unchanged_job(start_cluster):
+    cluster = start_cluster(nodes=4, disks=1, failure_timeout="60s")
+    api = Api(cluster)
+    request = {"job_id": "night", "retry_failed": True, "import": {"name": "raw", "glob": "part", "parity": True}}
+    cluster.write_import_file(0, 0, "part", OLD_RECORDS)
+    assert api.call("POST", "/v1/jobs?wait_seconds=60", request)["state"] == "succeeded"
+    cluster.pause("worker", 1)
+    assert api.request("POST", "/v1/jobs", request).status == 503
+    cluster.resume("worker", 1)
+    wait_until(lambda: api.request("POST", "/v1/jobs", request).status == 200, "the input has been checked")
+    cluster.run("status", "night.2", expected_exit_code=EXIT_NOT_FOUND)

@@ -77,6 +77,14 @@ def test_unexport_selects_by_age(cluster):
     assert cluster.run_json("unexport", ".", "--older-than", "0s")["export_directories"] == ["a/recent", "b/old"]
 
 
+def test_removal_by_age_finds_an_export_at_any_depth(cluster):
+    directory = "/".join(["d"] * 41)
+    cluster.run("generate", "data", "--records", 100)
+    cluster.run("export", "data", directory)
+    assert cluster.run_json("unexport", ".", "--older-than", "0s")["export_directories"] == [directory]
+    assert not list(cluster.directory.rglob("_SUCCESS"))
+
+
 def test_foreign_files_are_never_removed(cluster):
     export_old_records(cluster)
     directories = list_export_directories(cluster)

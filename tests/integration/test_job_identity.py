@@ -184,3 +184,19 @@ def test_repeated_put_of_a_stream_checks_the_expected_count(cluster):
     for _ in range(2):
         cluster.run(*arguments, 200, stdin_bytes=FEED)
     cluster.run(*arguments, 99, stdin_bytes=FEED, expected_exit_code=EXIT_INVALID_INPUT)
+
+
+def test_job_id_of_the_maximum_size_can_be_retried(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1)
+    job_id = "j" * 200
+    commands = {"data": ["put", "data", "-", "--record-format", "binary"], "out": ["sort", "data", "out"]}
+    for name, command in commands.items():
+        job_id = job_id[1:] + name[0]
+        cluster.run(*command, "--job-id", job_id, stdin_bytes=BASE)
+        cluster.run("rm", name)
+        cluster.run(*command, "--job-id", job_id, "--retry-failed", stdin_bytes=BASE)
+        cluster.run("wait", f"{job_id}.2")
+    for options in ([], ["--retry-failed"]):
+        assert cluster.run_json("sort", "data", "out", "--job-id", f"{job_id}.2", *options)["job_id"] == f"{job_id}.2"
+    assert_same_records(cluster.get_bytes("out"), sort_records(BASE))
+    cluster.run("sort", "data", "other", "--job-id", "j" * 201, expected_exit_code=EXIT_INVALID_INPUT)

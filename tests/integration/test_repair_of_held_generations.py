@@ -1,12 +1,20 @@
 """A repair covers a generation without a name while a reader or a job holds it, but named datasets go first."""
 
 import pytest
+from harness.backups import restore_under_new_prefix, run_catalog_command
 from harness.corruption import flip_byte
 from harness.mounts import mount_cluster, requires_fuse
 from harness.program import EXIT_FAILED
 from harness.records import assert_same_records, make_records, sort_records
 from harness.small_disks import set_free_space, use_small_disks
-from harness.stored_files import acquire_lease, get_condition, list_locations, set_repair_delay, wait_for_repair_job
+from harness.stored_files import (
+    acquire_lease,
+    get_condition,
+    list_data_files,
+    list_locations,
+    set_repair_delay,
+    wait_for_repair_job,
+)
 from harness.waiting import wait_until
 
 RECORDS = make_records(20_000)
@@ -67,4 +75,19 @@ def test_repair_succeeds_beside_a_corrupt_generation_without_a_name(start_cluste
         cluster.put_bytes("data", RECORDS, "--replace")
     else:
         cluster.run("rm", "data")
+    assert "repair_incomplete" in cluster.run_json("repair")["counters"]
+
+
+@pytest.mark.parametrize("protection", [["--replicas", 2], ["--parity"]], ids=["replicas", "parity"])
+def test_repair_succeeds_beside_a_deleted_generation_that_a_restored_lease_holds(start_cluster, tmp_path, protection):
+    cluster = start_cluster(nodes=4, disks=1)
+    cluster.put_bytes("data", RECORDS, *protection)
+    old_paths = list_data_files(cluster)
+    release_lease = acquire_lease(cluster)
+    cluster.put_bytes("data", RECORDS, "--replace", *protection)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    release_lease()
+    wait_until(lambda: not any(path.exists() for path in old_paths), "the old generation has been deleted")
+    restore_under_new_prefix(cluster, tmp_path / "backup")
+    wait_until(lambda: get_condition(cluster)[0] == "healthy", "the workers have registered")
     assert "repair_incomplete" in cluster.run_json("repair")["counters"]

@@ -9,11 +9,12 @@
 namespace pipesort::coordinator {
 namespace {
 
-// Returns whether all replicas are readers of one imported file.
+// Returns whether all replicas are readers of one imported file. Release 0.2.0 has stored no ctime_ns, and the inode
+// number alone does not tell, because mirrors on other file systems can have the same.
 bool is_shared_file(const pb::DataFile& file) {
   return std::ranges::all_of(file.replicas(), [&](const pb::Replica& replica) {
     const pb::ImportedFile& first = file.replicas(0).imported();
-    return replica.has_imported() && replica.imported().inode() == first.inode() &&
+    return replica.imported().has_ctime_ns() && replica.imported().inode() == first.inode() &&
            replica.imported().ctime_ns() == first.ctime_ns();
   });
 }

@@ -248,6 +248,8 @@ bool Coordinator::is_check_pending(const pb::JobRequest& request) const {
   return state_->queue.is_check_pending(request);
 }
 
+bool Coordinator::has_check(const pb::JobRequest& request) const { return state_->queue.has_check(request); }
+
 pb::JobStatus Coordinator::cancel_job(const std::string& job_id) {
   state_->begin_input();
   if (JobRunner* job = state_->queue.find_job(job_id)) job->cancel();

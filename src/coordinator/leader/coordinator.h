@@ -48,6 +48,8 @@ class Coordinator {
   pb::JobStatus submit_job(const pb::JobRequest& request, const std::string& client_name = "",
                            const std::vector<std::string>& path_prefixes = {});
   bool is_check_pending(const pb::JobRequest& request) const;
+  // Returns whether submit_job() would use a check that has started already.
+  bool has_check(const pb::JobRequest& request) const;
   // Returns the terminal status, which is that of the job's own outcome if it had finished already.
   pb::JobStatus cancel_job(const std::string& job_id);
   pb::JobStatus get_job_status(const std::string& job_id) const;

@@ -146,24 +146,28 @@ std::string JobQueue::choose_attempt_id(const std::string& requested_job_id, con
       last_attempt == nullptr ? 0 : parse_attempt_number(last_attempt->status().job_id(), requested_job_id).value_or(0);
   while (number < UINT32_MAX) {
     std::string job_id = make_attempt_id(requested_job_id, ++number);
-    validate_name("job_id", job_id);
     if (find_record(job_id) == nullptr) return job_id;
   }
   throw RefusedError("job_id={} has no attempt number left", requested_job_id);
+}
+
+pb::JobRequest JobQueue::resolve_attempt_id(pb::JobRequest request) const {
+  if (const pb::JobRecord* named = find_record(request.job_id());
+      request.retry_failed() && named != nullptr && is_same_command(*named, request)) {
+    request.set_job_id(get_requested_job_id(*named));
+  }
+  return request;
 }
 
 std::string JobQueue::submit_job(pb::JobRequest request, const std::string& client_name,
                                  const std::vector<std::string>& path_prefixes) {
   const std::string kind = get_job_kind(request);
   if (request.job_id().empty()) request.set_job_id(kind + "-" + format_id(cluster_.term.environment.generate_id()));
-  validate_name("job_id", request.job_id());
+  request = resolve_attempt_id(std::move(request));
+  // The limit of its size does not include the number of an attempt.
+  if (request.retry_failed() || find_record(request.job_id()) == nullptr) validate_name("job_id", request.job_id());
   if (!std::isfinite(request.deadline_seconds()) || request.deadline_seconds() < 0) {
     throw InvalidInputError("deadline_seconds={} is negative or not finite", request.deadline_seconds());
-  }
-  // A client may name one attempt, by the ID that it was told.
-  if (const pb::JobRecord* named = find_record(request.job_id());
-      request.retry_failed() && named != nullptr && is_same_command(*named, request)) {
-    request.set_job_id(get_requested_job_id(*named));
   }
   const std::vector<const pb::JobRecord*> attempts = list_attempts(request, client_name);
   const pb::JobRecord* succeeded = nullptr;

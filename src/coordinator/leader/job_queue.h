@@ -22,7 +22,10 @@ class JobQueue {
   // CheckPendingError while is_check_pending().
   std::string submit_job(pb::JobRequest request, const std::string& client_name = "",
                          const std::vector<std::string>& path_prefixes = {});
-  bool is_check_pending(const pb::JobRequest& request) const { return result_checker_.is_pending(request); }
+  bool is_check_pending(const pb::JobRequest& request) const {
+    return result_checker_.is_pending(resolve_attempt_id(request));
+  }
+  bool has_check(const pb::JobRequest& request) const { return result_checker_.has_check(resolve_attempt_id(request)); }
   // Throws what submit_job() would throw for the names in `request`.
   void check_names(const pb::JobRequest& request) const;
 
@@ -48,6 +51,8 @@ class JobQueue {
   bool schedule_jobs();
 
  private:
+  // A client may name one attempt, by the ID that it was told. Returns `request` with the job_id of all attempts.
+  pb::JobRequest resolve_attempt_id(pb::JobRequest request) const;
   void restore_job(pb::JobRecord record, catalog::CatalogEntries& entries);
   std::unique_ptr<JobRunner> create_runner(pb::JobRecord record);
   // Applies the outcome of a job with an output to the later jobs.

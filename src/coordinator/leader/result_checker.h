@@ -25,6 +25,10 @@ class ResultChecker {
                                                   const NameWriters& writers);
 
   bool is_pending(const pb::JobRequest& request) const;
+  // Returns whether a check for `request` has started, and no call has taken its result yet.
+  bool has_check(const pb::JobRequest& request) const {
+    return checks_.contains({request.job_id(), request.submission_id()});
+  }
 
   // Ends the checks whose submitters have left.
   void handle_tick();

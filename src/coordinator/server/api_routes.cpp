@@ -85,12 +85,27 @@ class JobWaiter {
   std::string submit_job(const pb::JobRequest& request, const std::string& client_name,
                          const std::vector<std::string>& path_prefixes) {
     constexpr Seconds kCheckTimeout{6};
+    const auto submit_and_wait = [&](int max_wait_count) {
+      for (int wait_count = 0;; ++wait_count) {
+        try {
+          return state_.call(&Coordinator::submit_job, request, client_name, path_prefixes);
+        } catch (const CheckPendingError&) {
+          if (wait_count == max_wait_count) throw;
+        }
+        wait_until([&](const Coordinator& coordinator) { return !coordinator.is_check_pending(request); },
+                   kCheckTimeout);
+      }
+    };
+    // Without a submission_id, a check from before this request may belong to an earlier submission.
+    const bool has_earlier_check = request.submission_id() == 0 && state_.call(&Coordinator::has_check, request);
+    const pb::JobStatus status = submit_and_wait(/*max_wait_count=*/1);
+    if (!has_earlier_check || status.state() != pb::JobStatus::succeeded) return status.job_id();
+    // Only a new check confirms the success. A retry could not use its result either, so this request waits longer.
     try {
-      return state_.call(&Coordinator::submit_job, request, client_name, path_prefixes).job_id();
-    } catch (const CheckPendingError&) {
-      wait_until([&](const Coordinator& coordinator) { return !coordinator.is_check_pending(request); }, kCheckTimeout);
+      return submit_and_wait(static_cast<int>(kMaxWaitSeconds / kCheckTimeout.count())).job_id();
+    } catch (const CheckPendingError& error) {
+      throw UnavailableError("{}; a check that outlasts a request needs a submission_id", error.what());
     }
-    return state_.call(&Coordinator::submit_job, request, client_name, path_prefixes).job_id();
   }
 
   HttpResponse respond_with_status(const std::string& job_id, const JobQuery& query) {

@@ -14,8 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kMaxSearchDepth = 32;
-
 bool is_selected_export(const fs::path& directory, const pb::ExportTask& task) {
   const std::optional<CurrentMarker> marker = find_current_marker(directory);
   // A worker that was lost after it had removed the marker has left records in its staging directory.
@@ -42,14 +40,14 @@ bool is_private_lost_and_found(const fs::path& directory) {
          errno == EACCES;
 }
 
-void add_exports(const fs::path& directory, const pb::ExportTask& task, int max_depth, FoundExports& found) {
+// PATH_MAX bounds the recursion: a longer path is an error.
+void add_exports(const fs::path& directory, const pb::ExportTask& task, FoundExports& found) {
   try {
     if (io::get_entry_type(directory) != S_IFDIR || is_private_lost_and_found(directory)) return;
-    std::vector<std::string> names = max_depth > 0 ? io::list_names(directory) : std::vector<std::string>();
+    std::vector<std::string> names = task.has_max_unix_ms() ? io::list_names(directory) : std::vector<std::string>();
     std::ranges::sort(names);
     for (const std::string& name : names) {
-      if (!parse_staging_name(name) && !parse_backup_name(name))
-        add_exports(directory / name, task, max_depth - 1, found);
+      if (!parse_staging_name(name) && !parse_backup_name(name)) add_exports(directory / name, task, found);
     }
     // After its subdirectories, so that it is empty when its turn comes.
     if (is_selected_export(directory, task)) found.directories.push_back(directory);
@@ -62,7 +60,7 @@ void add_exports(const fs::path& directory, const pb::ExportTask& task, int max_
 
 FoundExports find_exports(const fs::path& directory, const pb::ExportTask& task) {
   FoundExports found;
-  add_exports(directory, task, task.has_max_unix_ms() ? kMaxSearchDepth : 0, found);
+  add_exports(directory, task, found);
   return found;
 }
 

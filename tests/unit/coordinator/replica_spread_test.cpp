@@ -1,13 +1,12 @@
 #include "coordinator/health/replica_spread.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace pipesort::coordinator {
 namespace {
 
-// Both replicas have the same inode number, and their ctimes are `ctime_step_ns` apart.
-bool is_drain_of_mirror_detected(std::int64_t ctime_step_ns) {
+// Both replicas have the same inode number, and their ctimes are `ctime_step_ns` apart, or absent.
+bool is_drain_of_mirror_detected(std::optional<std::int64_t> ctime_step_ns) {
   pb::Manifest manifest;
   pb::DataFile& file = *manifest.add_partitions()->add_files();
   WorkerMap workers;
@@ -18,18 +17,18 @@ bool is_drain_of_mirror_detected(std::int64_t ctime_step_ns) {
     pb::Replica& replica = *file.add_replicas();
     replica.set_worker(name);
     replica.mutable_imported()->set_inode(12);
-    replica.mutable_imported()->set_ctime_ns((index + 1) * ctime_step_ns);
+    if (ctime_step_ns) replica.mutable_imported()->set_ctime_ns((index + 1) * *ctime_step_ns);
   }
   return has_draining_mirror(manifest, workers);
 }
 
 TEST(ReplicaSpreadTest, CtimesDistinguishMirrorsWithEqualInodes) {
   EXPECT_TRUE(is_drain_of_mirror_detected(/*ctime_step_ns=*/1));
+  EXPECT_FALSE(is_drain_of_mirror_detected(/*ctime_step_ns=*/0));
 }
 
-// An expected failure: release 0.2.0 has stored no ctime, so these mirrors equal the readers of one shared file.
 TEST(ReplicaSpreadTest, MirrorsOfRelease020WithEqualInodesAreDetected) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_drain_of_mirror_detected(/*ctime_step_ns=*/0)), "Actual: false");
+  EXPECT_TRUE(is_drain_of_mirror_detected(/*ctime_step_ns=*/std::nullopt));
 }
 
 }  // namespace
