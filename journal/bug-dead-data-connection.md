@@ -18,6 +18,8 @@ A probe on the connection itself would queue behind a payload that a busy peer d
 
 **Not covered.** If the peer's window was closed, Linux before 6.15 can take four minutes for the two probes that the check
 needs. Without TLS, a changed `header_size` still makes the receiver wait for bytes that never come. Only connections over
-loopback lack TLS.
+loopback lack TLS. With one such byte, a `get` had not ended after 15 times `failure_timeout`, while a changed payload only cost a
+retry. The prefix would need a checksum of its own, which was not tried. `test_get_outlasts_a_changed_byte_without_tls[header_size]`
+is the expected failure.
 
 **Test.** `test_job_outlasts_a_dead_connection_that_carries_records`, for both directions. Both hung without the fix.

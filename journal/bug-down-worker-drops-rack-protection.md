@@ -83,7 +83,8 @@ spread evenly. Datasets of 0.4.1 lack the field until a repair changes them, and
 
 **Tests.** `test_first_replacement_keeps_rack_protection_after_one_rack_has_grown` and
 `test_first_replacement_is_refused_if_new_workers_prevent_rack_protection` failed without the fix. Expected failure:
-`test_small_dataset_beside_a_large_rack_stays_protected`.
+`test_small_dataset_beside_a_large_rack_stays_protected`. So is `test_first_replacement_after_the_upgrade_keeps_rack_protection`,
+on an archive that 0.4.1 wrote before one of two racks doubled: its first merge succeeds, and no longer survives a rack.
 
 ## Racks with unequal free space
 

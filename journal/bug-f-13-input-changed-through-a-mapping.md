@@ -25,7 +25,9 @@ it too. `--shared --parity` stores it apart from the metadata, because only some
 A sparse file that is larger than its tmpfs was at first not hashed, because that could take days. The scan now skips holes
 with `SEEK_DATA`. It leaves out chunks of zeros, allocated or not, because a read through a mapping fills a hole.
 
-**Limit.** A worker that sees a tmpfs through NFS or FUSE cannot recognize it.
+**Open.** A worker that sees a tmpfs through NFS or FUSE cannot recognize it, since `statfs` names only the outer file system.
+Through bindfs, `get` returned the changed records with exit code 0; NFS was not tried. The only remedy would be to read every
+file of such volumes at its import. The expected failure is `test_mapped_write_to_a_tmpfs_behind_fuse_is_noticed`.
 
 **Cost.** Each listing reads the files on a tmpfs once, and calls `statfs` for every file. Their reads are extended to whole
 blocks and hashed. The cache takes up to 8 MiB beside the files in use, and beyond 256 files or 32 GiB a job reads each twice.

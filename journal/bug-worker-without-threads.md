@@ -32,6 +32,9 @@ replicas. The first attempt lacked the eviction, and still failed a put with par
 
 **Not covered.** The job still fails if such a holder has the only copy of a file that the job cannot write again, or an
 imported replica. So does a put with parity of more than 64 GiB, whose check of the file sizes has its own retries.
+The first two were reproduced with `RLIMIT_NPROC`: each job failed after 8 attempts. No fix was tried. Their expected failures are
+`test_put_of_one_copy_survives_a_holder_without_threads` and `test_import_with_replicas_survives_a_source_without_threads`.
+The third is known only from the code and has no test, because it needs an upload of 64 GiB.
 
 **Test.** `PreCommitTest.ReplacesLiveHolderWhoseConfirmationsKeepFailing` and
 `PreCommitTest.EvictsTheOnlyHolderOfAFileIfItCannotConfirmIt` are deterministic.

@@ -2,6 +2,7 @@
 
 import glob
 import os
+import re
 import shutil
 import time
 from contextlib import suppress
@@ -267,11 +268,19 @@ def test_returning_worker_removes_an_export_after_a_catalog_restore(start_cluste
 
 
 def is_waiting_for_thaw(cluster, worker_index):
-    for path in Path(f"/proc/{cluster.get_process('worker', worker_index)['pid']}/task").glob("*/wchan"):
-        with suppress(FileNotFoundError, ProcessLookupError):
-            if path.read_text().startswith("percpu_rwsem_wait"):
-                return True
-    return False
+    """Returns whether a thread stays in one uninterruptible sleep for a second."""
+
+    def read_blocked_threads():
+        threads = set()
+        for path in Path(f"/proc/{cluster.get_process('worker', worker_index)['pid']}/task").glob("*/status"):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                if "State:\tD" in (status := path.read_text()):
+                    threads.add((path, *re.findall(r"ctxt_switches:\s*(\d+)", status)))
+        return threads
+
+    threads = read_blocked_threads()
+    time.sleep(1)
+    return bool(threads & read_blocked_threads())
 
 
 @pytest.mark.xfail(strict=True, raises=LeftoverPartError, reason="only the report of a rollback has its new ctime")

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from harness.program import BINARY, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 
@@ -67,3 +68,32 @@ def test_worker_with_too_little_memory_refuses_the_import_and_the_sort(start_clu
         stderr = cluster.run(*arguments, expected_exit_code=EXIT_REFUSED).stderr
         assert "worker-0" in stderr and "too many files for memory=50331648" in stderr
     assert get_peak_rss_bytes(cluster) <= 48 << 20
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="an export needs more memory for each file than an import")
+def test_imported_files_can_be_exported_with_the_same_memory(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1, memory="66MiB")
+    write_files(cluster)
+    cluster.run("import", "input", "--glob", "night")
+    export = cluster.run("export", "input", "night", expected_exit_code=None)
+    if "too many files" in export.stderr:
+        raise MemoryError(export.stderr)
+    assert export.exit_code == 0
+
+
+@pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired, reason="the run store waits for the arena")
+def test_sort_ends_with_the_memory_that_its_refusal_names(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1, memory="80MiB")
+    write_files(cluster)
+    cluster.run("import", "input", "--glob", "night")
+    cluster.configure("worker", 0, memory="48MiB")
+    cluster.restart("worker", 0)
+    stderr = cluster.run("sort", "input", "output", expected_exit_code=EXIT_REFUSED).stderr
+    cluster.configure("worker", 0, memory=int(re.search(r"at least (\d+) bytes", stderr)[1]))
+    cluster.restart("worker", 0)
+    client = cluster.spawn("sort", "input", "output")
+    try:
+        client.process.wait(timeout=20)
+    finally:
+        client.process.kill()
+    client.wait()

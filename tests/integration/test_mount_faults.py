@@ -8,12 +8,14 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 from harness.backups import restore_under_new_prefix, run_catalog_command, run_job_on_every_worker
 from harness.clients import NamedClient
 from harness.mounts import mount_cluster, read_partitions, requires_fuse, start_mount
+from harness.network import CLIENTS, Network
 from harness.records import assert_same_records, make_records
 from harness.stored_files import get_node_index, list_locations, set_repair_delay, wait_for_repair_job
 from harness.waiting import wait_until
@@ -164,3 +166,24 @@ def test_open_file_of_a_replaced_dataset_outlasts_a_catalog_restore(start_cluste
         restore_under_new_prefix(cluster, cluster.directory / "backup")
         run_job_on_every_worker(cluster)
         assert_same_records(read_uncached(files), RECORDS)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="each reader tries the holder before it rebuilds")
+def test_mount_waits_only_once_for_an_unreachable_holder(start_cluster, tmp_path):
+    failure_timeout_seconds = 3
+    cluster = start_cluster(nodes=4, disks=1, failure_timeout=f"{failure_timeout_seconds}s")
+    cluster.put_bytes("input", RECORDS)
+    cluster.run("sort", "input", "data", "--parity")
+    holder_index = get_node_index(list_locations(cluster)[0][0])
+    cluster.stop()
+    with closing(Network(cluster)) as network:
+        cluster.start()
+        with mount_cluster(cluster, tmp_path) as mount, network.block((holder_index, CLIENTS)):
+            for _ in range(2):
+                start_seconds = time.monotonic()
+                with open(mount / "data" / "part-0000000.dat", "rb") as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                    assert file.read(100) in RECORDS
+                elapsed_seconds = time.monotonic() - start_seconds
+    if elapsed_seconds > failure_timeout_seconds / 2:
+        raise TimeoutError(f"the second read took elapsed_seconds={elapsed_seconds}")

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness.corruption import create_mapped_file
+from harness.mounts import mount_bindfs, requires_fuse
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT
 from harness.records import assert_same_records, make_records, sort_records
 
@@ -155,3 +156,20 @@ def test_mapped_write_to_a_sparse_file_that_exceeds_its_tmpfs_is_noticed(start_c
             mapping[offset] ^= 1
             assert "has changed" in cluster.run("get", "input", "-", expected_exit_code=EXIT_FAILED).stderr
             assert cluster.run(*arguments, expected_exit_code=None).exit_code != 0
+
+
+@requires_fuse
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="FUSE hides the type of the file system")
+def test_mapped_write_to_a_tmpfs_behind_fuse_is_noticed(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    [disk] = cluster.list_disks(0)
+    if subprocess.check_output(["stat", "--file-system", "--format=%T", disk]) != b"tmpfs\n":
+        pytest.skip("the disk is not on a tmpfs")
+    (disk / "backing").mkdir()
+    with create_mapped_file(disk / "backing" / "part", RECORDS) as mapping:
+        with mount_bindfs(disk / "backing", disk / "import" / "volume"):
+            cluster.run("import", "input", "--glob", "volume/part")
+            mapping[5000] ^= 1
+            download = cluster.run("get", "input", "-", expected_exit_code=None)
+    if download.exit_code == 0 and download.stdout != RECORDS:
+        pytest.fail("get has returned the changed records")

@@ -1,5 +1,6 @@
 """A connection that stalls, as behind a saturated uplink, is not the failure of a worker."""
 
+import subprocess
 import time
 from contextlib import closing
 
@@ -103,3 +104,19 @@ def test_job_outlasts_a_dead_connection_that_carries_records(start_cluster, dire
     logs = "".join(path.read_text() for path in cluster.directory.glob("worker-*/worker.log"))
     assert "no packet on one connection" in logs + job.stderr
     cluster.run("verify", "data")
+
+
+@pytest.mark.parametrize("offset", [pytest.param(None, id="payload"), pytest.param(1, id="header_size", marks=(
+    pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired, reason="the checksum follows the header")))])
+def test_get_outlasts_a_changed_byte_without_tls(cluster, network, offset):
+    """The changed header_size exceeds the whole response. A probe that times out under load ends the wait too."""
+    cluster.put_bytes("data", RECORDS[:30_000], "--replicas", 3)
+    for index in range(3):
+        network.corrupt((index, CLIENTS), offset)
+    client = cluster.spawn("get", "data", "-")
+    try:
+        client.process.wait(timeout=15 * FAILURE_TIMEOUT_SECONDS if offset else 120)
+    finally:
+        client.process.kill()
+    assert client.wait().stdout == RECORDS[:30_000]
+    assert offset or "checksum" in client.stderr

@@ -5,7 +5,7 @@ import os
 import resource
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -123,3 +123,48 @@ def test_put_survives_a_holder_without_descriptors(start_cluster, options):
     )
     kill_limited_worker(cluster, 1)
     assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+class JobFailedError(Exception):
+    pass
+
+
+@contextmanager
+def require_job_success(cluster):
+    """Tells a failure of the job from one of the set-up. Worker 1 has the limit."""
+    try:
+        yield
+    except AssertionError as error:
+        raise JobFailedError from error
+    finally:
+        kill_limited_worker(cluster, 1)
+
+
+# The worker may still have an idle thread for the confirmation.
+NEEDS_CONFIRMATION = pytest.mark.xfail(strict=False, raises=JobFailedError, reason="the commit needs that replica")
+
+
+@NEEDS_CONFIRMATION
+def test_put_of_one_copy_survives_a_holder_without_threads(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, threads=1, failure_timeout="3s")
+    set_thread_limit = restart_as_unprivileged_user(cluster, 1)
+    with require_job_success(cluster):
+        put_with_fault_before_commit(cluster, lambda: set_thread_limit(1), "--replicas", 1)
+
+
+@NEEDS_CONFIRMATION
+def test_import_with_replicas_survives_a_source_without_threads(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, threads=1, failure_timeout="3s")
+    cluster.write_import_file(1, 0, "part", RECORDS[:10_000])
+    set_thread_limit = restart_as_unprivileged_user(cluster, 1)
+    cluster.throttle_workers("1kB/s", [0, 2])
+    cluster.run("import", "data", "--glob", "part", "--replicas", 2, "--job-id", "import", "--detach")
+    cluster.wait_for_status(
+        "import",
+        lambda status: status["state"] == "succeeded" or cluster.list_scratch_files(0) or cluster.list_scratch_files(2),
+        "the copy has begun",
+    )
+    set_thread_limit(1)
+    cluster.throttle_workers("1GB/s")
+    with require_job_success(cluster):
+        cluster.run("wait", "import")

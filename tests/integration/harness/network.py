@@ -58,9 +58,9 @@ class Network:
         finally:
             self.call_method("set_stalled", links, False)
 
-    def corrupt(self, link):
-        """Inverts one byte in the next large read from `link`."""
-        self.call_method("corrupt_next_read", link)
+    def corrupt(self, link, offset=None):
+        """Inverts the byte at `offset`, by default the middle one, in the next large read from `link`."""
+        self.call_method("corrupt_next_read", link, offset)
 
     @contextmanager
     def corrupt_continuously(self, *links):

@@ -53,7 +53,8 @@ class Proxies:
         self.worker_index_by_target = {}
         self.changed = asyncio.Condition()
         self.block_counts = Counter()
-        self.links_to_corrupt = set()
+        # By link: the offset of the byte to invert, or None for the middle of the read.
+        self.links_to_corrupt = {}
         self.corrupting_links = set()
         self.connection_count = 0
         # The connections up to this number existed when `worker_index_by_target` was built.
@@ -82,8 +83,8 @@ class Proxies:
                 self.stalled_connection_numbers[tuple(link)] = self.connection_count if is_stalled else 0
             self.changed.notify_all()
 
-    async def corrupt_next_read(self, link):
-        self.links_to_corrupt.add(tuple(link))
+    async def corrupt_next_read(self, link, offset):
+        self.links_to_corrupt[tuple(link)] = offset
 
     async def set_corrupting_links(self, links):
         self.corrupting_links = set(map(tuple, links))
@@ -145,11 +146,11 @@ class Proxies:
             await self.changed.wait_for(is_unblocked)
 
     def apply_corruption(self, link, data):
-        if link not in self.links_to_corrupt | self.corrupting_links or len(data) < MIN_CORRUPTED_READ_BYTES:
+        if link not in {*self.links_to_corrupt, *self.corrupting_links} or len(data) < MIN_CORRUPTED_READ_BYTES:
             return data
-        self.links_to_corrupt.discard(link)
+        offset = self.links_to_corrupt.pop(link, None)
         corrupted = bytearray(data)
-        corrupted[len(data) // 2] ^= 0xFF
+        corrupted[len(data) // 2 if offset is None else offset] ^= 0xFF
         return corrupted
 
 
