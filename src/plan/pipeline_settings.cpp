@@ -26,6 +26,8 @@ constexpr std::size_t kMinArenaBytes = 23 * kMiB;
 // Beyond the memory of a small worker, mainly the page tables grow, by 1/512.
 constexpr std::size_t kSmallMemoryBytes = 256 * kMiB;
 constexpr std::size_t kMemoryPerOverheadByte = 75;
+static_assert(kMinUnclampedMemoryBytes - kMinUnclampedMemoryBytes / kMemoryPerOverheadByte >=
+              kProcessOverheadBytes + kMinArenaBytes);
 constexpr std::size_t kLargeMemoryPerOverheadByte = 192;
 // A member's entries in the round's plan.
 constexpr std::size_t kMemberOverheadBytes = 1 * kKiB;

@@ -13,6 +13,8 @@
 namespace pipesort::plan {
 
 inline constexpr std::size_t kMinWorkerMemoryBytes = 48 * kMiB;
+// Below this limit, get_arena_bytes() returns its minimum, which does not shrink by what the heap withholds.
+inline constexpr std::size_t kMinUnclampedMemoryBytes = 53 * kMiB;
 // A frame of this size amortizes its announcement and grant. A sender holds back half of it for each next hop.
 inline constexpr std::size_t kExchangeBatchBytes = 256 * kKiB;
 // The smallest frame of a round that rereads. A frame costs about 0.25 ms of CPU time on a virtual machine, or 3% of a

@@ -81,7 +81,6 @@ def test_imported_files_can_be_exported_with_the_same_memory(start_cluster):
     assert export.exit_code == 0
 
 
-@pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired, reason="the run store waits for the arena")
 def test_sort_ends_with_the_memory_that_its_refusal_names(start_cluster):
     cluster = start_cluster(nodes=1, disks=1, memory="80MiB")
     write_files(cluster)
@@ -91,9 +90,5 @@ def test_sort_ends_with_the_memory_that_its_refusal_names(start_cluster):
     stderr = cluster.run("sort", "input", "output", expected_exit_code=EXIT_REFUSED).stderr
     cluster.configure("worker", 0, memory=int(re.search(r"at least (\d+) bytes", stderr)[1]))
     cluster.restart("worker", 0)
-    client = cluster.spawn("sort", "input", "output")
-    try:
-        client.process.wait(timeout=20)
-    finally:
-        client.process.kill()
-    client.wait()
+    cluster.run("sort", "input", "output")
+    assert_same_records(cluster.get_bytes("output"), sort_records(b"".join(CONTENTS)))

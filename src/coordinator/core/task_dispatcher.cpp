@@ -88,8 +88,9 @@ void TaskDispatcher::send_start(Task& task) {
   task.heap_bytes = estimate_heap_bytes(spec);
   if (task.heap_bytes == 0) return send_spec(task, spec);
   try {
-    plan::check_task_heap(task.heap_bytes,
-                          membership_.get_workers().at(task.definition.worker).hardware.memory_bytes());
+    // A round divides the whole arena among its stages, and waits forever if a part of it is missing.
+    plan::check_task_heap(task.heap_bytes, membership_.get_workers().at(task.definition.worker).hardware.memory_bytes(),
+                          spec.has_round() ? plan::kMinUnclampedMemoryBytes : plan::kMinWorkerMemoryBytes);
   } catch (const RefusedError& error) {
     queue_failure(task, error.get_code(), error.what());
     return;
