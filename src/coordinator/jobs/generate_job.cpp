@@ -103,7 +103,7 @@ class GenerateJob final : public Job {
         add_required_space(space, replica, file->record_count() * request_.record_size());
       }
     }
-    return add_parity_space(manifest_.header(), placement, context_.get_workers(), std::move(space));
+    return add_rack_parity_space(manifest_.header(), placement, context_.get_workers(), std::move(space));
   }
 
   // Calls `place_files` until its result fits, and generates the replicas of the last call.

@@ -34,8 +34,5 @@ void check_rack_protection(const pb::DatasetHeader& header, const ManifestPointe
 // because narrow groups can take as much space as the data.
 SpaceRequirement add_rack_parity_space(const pb::DatasetHeader& header, const ReplicaPlacement& placement,
                                        const WorkerMap& workers, SpaceRequirement space);
-// The same for any `header` with parity.
-SpaceRequirement add_parity_space(const pb::DatasetHeader& header, const ReplicaPlacement& placement,
-                                  const WorkerMap& workers, SpaceRequirement space);
 
 }  // namespace pipesort::coordinator
