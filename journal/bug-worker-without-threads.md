@@ -83,3 +83,23 @@ test_thread_limits.py. Both hung without the fix. The last three rows have no te
 
 **Tests.** `test_put_survives_a_holder_without_descriptors` and
 `test_put_that_needs_every_domain_survives_a_holder_without_threads`. All five cases failed without the fixes.
+
+## A sort that needs every failure domain failed
+
+**Found by.** An independent tester of these fixes, which is a model. It was a regression: the worker used to exit.
+
+**Symptom.** With a limit from the merge on, a default sort on two workers, or `--replicas 3` on three, failed after 8 attempts.
+
+**Cause.** The worker had lost its output replicas in the merge. Without files it failed no confirmation, so it stayed the
+only target for the missing copies.
+
+**Fix.** A target whose copy task has failed as a whole four times gets no more copies. Errors of single files, as on a full
+disk, do not count.
+
+**Cost.** The dataset is `degraded` until a repair, as if the worker were down. A replacement still fails instead.
+
+**Test.** `PreCommitTest.AcceptsFewerReplicasIfTheOnlyTargetFailsEveryTask`.
+
+**Still open.** With the same limit, `sort --parity` on three workers fails after 24 encodings and about 80 s, with "some units
+have no parity", as it did before these fixes. No fix was tried. The expected failure is
+`test_sort_with_parity_on_three_workers_survives_a_lasting_thread_limit`.

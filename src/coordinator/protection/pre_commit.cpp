@@ -24,6 +24,8 @@ constexpr int kRequiredParityTolerance = 1;
 constexpr int kMaxFailedRebuildCount = 3;
 // Per holder. The remaining attempts of the RetryBudget are for the replacement of its replicas.
 constexpr int kMaxFailedConfirmationCount = 3;
+// Per target. It leaves attempts of the RetryBudget for a commit without that target.
+constexpr int kMaxFailedCopyTaskCount = 4;
 
 std::vector<std::uint64_t> list_files_without_replica(const pb::Manifest& manifest) {
   std::vector<std::uint64_t> file_ids;
@@ -95,6 +97,7 @@ void PreCommit::start(pb::Manifest manifest, Callback on_done) {
   on_done_ = std::move(on_done);
   failed_rebuild_count_ = 0;
   failed_confirmation_counts_.clear();
+  failed_copy_task_counts_.clear();
   has_repeated_encoding_ = false;
   remove_unusable_replicas();
   remove_unresponsive_replicas();
@@ -115,6 +118,10 @@ void PreCommit::start_attempt() {
   // A holder that has also failed as the only target gets no further copies, like a worker that is down.
   for (const auto& [holder, count] : failed_confirmation_counts_) {
     if (count > kMaxFailedConfirmationCount && workers.contains(holder)) workers.at(holder).is_draining = true;
+  }
+  // The same holds for a target without files, which fails no confirmation.
+  for (const auto& [target, count] : failed_copy_task_counts_) {
+    if (count >= kMaxFailedCopyTaskCount && workers.contains(target)) workers.at(target).is_draining = true;
   }
   CopyPlan plan = plan_copies(result_.manifest, workers, DrainPolicy::kKeep, avoided_workers_, avoided_disks_);
   if (!plan.space_shortage.empty()) throw InsufficientSpaceError("{}", plan.space_shortage);
@@ -173,6 +180,9 @@ void PreCommit::handle_copies(const TaskOutcomes& outcomes) {
   }
   for (auto& [holder, count] : failed_confirmation_counts_) {
     if (count >= kMaxFailedConfirmationCount && copies.failed_workers.contains(holder)) ++count;
+  }
+  for (const auto& [target, outcome] : outcomes) {
+    if (!outcome.has_succeeded() && !outcome.report.failure().is_loss()) ++failed_copy_task_counts_[target];
   }
   partitioned_attempt_count_ = copies.failure.empty() || copies.has_target_failed ? 0 : partitioned_attempt_count_ + 1;
   context_.add_event("replicas_copied", fmt::format("replica_count={}", copies.new_replicas.size()));

@@ -92,6 +92,8 @@ class PreCommit {
   std::map<std::string, std::uint64_t> incarnations_;
   // By holder, without the tasks that were lost. Failed copies to a holder that has been replaced count too.
   std::map<std::string, int> failed_confirmation_counts_;
+  // By target: the copy tasks that failed as a whole, without those that were lost.
+  std::map<std::string, int> failed_copy_task_counts_;
   // Why the latest copies are incomplete, or empty.
   std::string copy_failure_;
   // Why some unit has less parity than was asked for, or empty.

@@ -129,6 +129,16 @@ TEST_F(PreCommitTest, AvoidsWorkerWhoseCopiesFail) {
   expect_success(2);
 }
 
+TEST_F(PreCommitTest, AcceptsFewerReplicasIfTheOnlyTargetFailsEveryTask) {
+  context_.workers.at("w1").is_live = false;
+  context_.generate_dataset(kRecordCount, 3);
+  context_.workers.at("w1").is_live = true;
+  context_.failing_workers = {"w1"};
+  start(4);
+  expect_success(3);
+  EXPECT_EQ(context_.event_counts["dataset_degraded"], 1);
+}
+
 TEST_F(PreCommitTest, FailsIfNoWorkerCanTakeTheCopies) {
   context_.generate_dataset(kRecordCount, 1);
   context_.full_workers = {"w0", "w1", "w2", "w3"};
