@@ -13,7 +13,7 @@ from cluster_directory import read_start_ticks
 from harness.api_proxy import run_api_proxy
 from harness.program import BINARY, run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
-from harness.stored_files import get_condition
+from harness.stored_files import get_condition, set_repair_delay
 from harness.waiting import wait_until
 
 RECORDS = make_records(200_000)
@@ -63,17 +63,23 @@ def put_with_fault_before_commit(cluster, inject_fault, *options):
         run_pipesort("put", "data", input_path, *options, client_config=client_config)
 
 
-def test_sort_with_parity_survives_a_brief_thread_limit(start_cluster):
+def start_sort_with_thread_limit(start_cluster, *options):
+    """Worker 1 cannot create threads from its merge on. Returns the cluster and the function that sets its limit."""
     cluster = start_cluster(nodes=3, disks=1, threads=1, failure_timeout="3s", disk_bandwidth="20MB/s")
     set_thread_limit = restart_as_unprivileged_user(cluster, 1)
     cluster.put_bytes("input", RECORDS)
     cluster.throttle_workers("3MB/s")
-    cluster.run("sort", "input", "data", "--parity", "--job-id", "sort", "--detach")
+    cluster.run("sort", "input", "data", *options, "--job-id", "sort", "--detach")
     log_path = cluster.directory / "worker-1" / "worker.log"
     deadline = time.monotonic() + 60
     while "merge_started" not in log_path.read_text() and time.monotonic() < deadline:
         time.sleep(0.002)
     set_thread_limit(1)
+    return cluster, set_thread_limit
+
+
+def test_sort_with_parity_survives_a_brief_thread_limit(start_cluster):
+    cluster, set_thread_limit = start_sort_with_thread_limit(start_cluster, "--parity")
     time.sleep(2)
     set_thread_limit(4000)
     try:
@@ -125,6 +131,20 @@ def test_put_survives_a_holder_without_descriptors(start_cluster, options):
     assert_same_records(cluster.get_bytes("data"), RECORDS)
 
 
+@pytest.mark.parametrize("replica_count", [1, 2])
+def test_descriptor_limit_marks_no_replica_as_bad(start_cluster, replica_count):
+    cluster = start_cluster(nodes=3, disks=1, threads=1, failure_timeout="3s")
+    set_repair_delay(cluster, "1h")
+    cluster.put_bytes("data", RECORDS, "--replicas", replica_count)
+    pid = cluster.get_process("worker", 1)["pid"]
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    cluster.run("verify", "data", expected_exit_code=None)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+    assert get_condition(cluster)[0] == "healthy"
+    cluster.run("sort", "data", "output")
+
+
 class JobFailedError(Exception):
     pass
 
@@ -142,6 +162,14 @@ def require_job_success(cluster):
 
 # The worker may still have an idle thread for the confirmation.
 NEEDS_CONFIRMATION = pytest.mark.xfail(strict=False, raises=JobFailedError, reason="the commit needs that replica")
+
+
+@pytest.mark.xfail(strict=False, raises=JobFailedError, reason="each encoding needs the worker, unless it has exited")
+def test_sort_with_parity_on_three_workers_survives_a_lasting_thread_limit(start_cluster):
+    cluster, _ = start_sort_with_thread_limit(start_cluster, "--parity")
+    cluster.throttle_workers("1GB/s")
+    with require_job_success(cluster):
+        cluster.wait_for_status("sort", lambda status: status["state"] == "succeeded", "the sort has succeeded")
 
 
 @NEEDS_CONFIRMATION
