@@ -73,7 +73,7 @@ replacement lost the protection that `ls` showed.
 **Fix.** Each publication and change of placement sets `had_balanced_racks` in the header if the racks are even enough
 then. Such a dataset passes on its protection whatever the racks have become, or its replacement is refused.
 
-**Cost.** A new header field. A dataset that was written while a part of a large rack was down or draining also starts the
+**Cost.** A new header field. A dataset that was written while a part of a large rack was draining also starts the
 protection, with its narrow parity.
 
 **Still open.** A small job takes its few workers from different racks, so its output survives one in any cluster. If it
@@ -85,6 +85,23 @@ spread evenly. Datasets of 0.4.1 lack the field until a repair changes them, and
 `test_first_replacement_is_refused_if_new_workers_prevent_rack_protection` failed without the fix. Expected failure:
 `test_small_dataset_beside_a_large_rack_stays_protected`. So is `test_first_replacement_after_the_upgrade_keeps_rack_protection`,
 on an archive that 0.4.1 wrote before one of two racks doubled: its first merge succeeds, and no longer survives a rack.
+
+## An outage beside a large rack made each replacement fail
+
+**Found by.** An independent tester of that fix, which is a model. It was a regression.
+
+**Symptom.** On the racks `aaaab`, three workers of `a` were down or draining during a `put` or a repair. After their return,
+each replacement exited with 3.
+
+**Cause.** `had_balanced_racks` was also set if only the workers that accepted data were balanced.
+
+**Fix.** Workers that are down count.
+
+**Still open.** Draining workers do not count, since their return is the growth of a rack that the tests above require to keep
+the protection. Counting them would bring back its silent loss, which is worse than a refusal that names its cause.
+
+**Test.** `test_dataset_written_without_a_part_of_a_large_rack_can_be_replaced`. Its case `outage` fails without the fix, and
+`drain` is the expected failure.
 
 ## Racks with unequal free space
 

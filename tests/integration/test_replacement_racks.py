@@ -236,6 +236,23 @@ def test_first_replacement_is_refused_if_new_workers_prevent_rack_protection(sta
     assert_refused_early(cluster, MERGE, cause)
 
 
+@pytest.mark.parametrize("is_drained", [pytest.param(False, id="outage"), pytest.param(True, id="drain", marks=(
+    pytest.mark.xfail(strict=True, raises=AssertionError, reason="an undrain counts as the growth of a rack")))])
+def test_dataset_written_without_a_part_of_a_large_rack_can_be_replaced(start_cluster, is_drained):
+    cluster = start_with_locations(start_cluster, "aaaab")
+    drained_workers = [f"worker-{index}" for index in (1, 2, 3) if is_drained]
+    for worker in drained_workers:
+        cluster.run("nodes", "drain", worker)
+    if not is_drained:
+        cluster.kill_workers_and_wait(1, 2, 3)
+    cluster.put_bytes("history", RECORDS)
+    cluster.start()
+    for worker in drained_workers:
+        cluster.run("nodes", "undrain", worker)
+    cluster.run(*MERGE)
+    assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS))
+
+
 @pytest.fixture
 def cluster_with_large_rack(start_cluster):
     """With this much memory, a small job uses only two workers, of different racks."""
