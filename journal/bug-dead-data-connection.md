@@ -23,3 +23,8 @@ retry. The prefix would need a checksum of its own, which was not tried. `test_g
 is the expected failure.
 
 **Test.** `test_job_outlasts_a_dead_connection_that_carries_records`, for both directions. Both hung without the fix.
+
+**Still open.** An independent tester of this fix, which is a model, dropped only the large packets of a download, as an MTU
+black hole does. `get` had not ended after 230 s, also before the fix, while uploads recovered. The reader has nothing
+unacknowledged, and its small keepalives are answered. No fix was tried: to the reader, such a peer looks like one with a slow disk.
+The expected failure is `test_read_outlasts_a_connection_that_loses_only_large_packets`.

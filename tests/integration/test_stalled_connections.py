@@ -5,7 +5,7 @@ import time
 from contextlib import closing
 
 import pytest
-from harness.dead_connections import drop_bulk_connections
+from harness.dead_connections import DROP_LARGE_INSTRUCTIONS, drop_bulk_connections
 from harness.network import CLIENTS, Network
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
@@ -104,6 +104,27 @@ def test_job_outlasts_a_dead_connection_that_carries_records(start_cluster, dire
     logs = "".join(path.read_text() for path in cluster.directory.glob("worker-*/worker.log"))
     assert "no packet on one connection" in logs + job.stderr
     cluster.run("verify", "data")
+
+
+@pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired, reason="the reader's keepalives are answered")
+def test_read_outlasts_a_connection_that_loses_only_large_packets(cluster):
+    """A worker reads like a client, but with a shorter failure_timeout. A probe that times out ends the wait too."""
+    cluster.run("generate", "data", "--records", 1_500_000, "--replicas", 2)
+    for index in range(3):
+        cluster.throttle_link(index, "1MB/s")
+    cluster.stop()
+    cluster.start()
+    cluster.run("nodes", "drain", "worker-0")
+    job = cluster.spawn("repair")
+    wait_until(lambda: cluster.list_scratch_files(1), "the job writes a file")
+    wait_until(lambda: any(drop_bulk_connections(cluster, index, "received", DROP_LARGE_INSTRUCTIONS)
+                           for index in (1, 2)), "a connection carries records")
+    remove_link_limits(cluster)
+    try:
+        job.process.wait(timeout=20 * FAILURE_TIMEOUT_SECONDS)
+    finally:
+        job.process.kill()
+    job.wait()
 
 
 @pytest.mark.parametrize("offset", [pytest.param(None, id="payload"), pytest.param(1, id="header_size", marks=(
