@@ -30,9 +30,9 @@ had enough evidence, also before the fix above. The sort then ran at the pace of
 
 **Cost.** That delay. With a `failure_timeout` above 20 s, heartbeats can be further apart than that.
 
-**Test.** `SlowMemberOfEightTest.LastRemovalWaitsForAMemberThatIsProvenSlowAMomentLater` fails without the delay. It replaces
-the tester's case on 12 workers, which depends on real time. That case timed out without the fix, and passed in 3 of 3 runs with it.
+**Test.** `SlowMemberOfEightTest.LastRemovalWaitsForAMemberThatIsProvenSlowAMomentLater` fails without the delay. The tester's
+case on 12 workers is `test_sort_leaves_out_three_slow_links[10]`. It timed out without the fix, and passed in 3 of 3 runs with it.
 
 **Still open.** An independent tester of this fix, which is a model, set `failure_timeout` to 45 s and 60 s. Only two workers
 left, and the sort still ran after 100 s. With 10 s and 30 s it ended within 30 s. A delay of two heartbeat intervals was not tried.
-The expected failure is `test_sort_leaves_out_three_slow_links_with_a_long_failure_timeout`.
+The expected failure is `test_sort_leaves_out_three_slow_links[45]`.
