@@ -60,6 +60,15 @@ void reject_internal_descriptor(const std::filesystem::path& path) {
   }
 }
 
+void reject_consumed_descriptor(const std::filesystem::path& path) {
+  const std::optional<int> descriptor = find_input_descriptor(path);
+  const off_t offset = descriptor ? get_file_system().lseek(*descriptor, 0, SEEK_CUR) : 0;
+  if (offset <= 0) return;
+  throw InvalidInputError(
+      "input {} is at offset={}; pass it on stdin as - to read from there, or the file's path to read all of it",
+      path.string(), offset);
+}
+
 bool is_standard_input(const std::filesystem::path& path) { return find_input_descriptor(path) == STDIN_FILENO; }
 
 OutputTarget resolve_output(const std::filesystem::path& path) {

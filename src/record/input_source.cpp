@@ -14,13 +14,7 @@ constexpr std::uint64_t kMaxStreamSkipBytes = 64 * kMiB;
 
 InputSource inspect_input_source(const std::string& path, const struct stat& status, const InputLayout& layout) {
   if (path != "-" && S_ISREG(status.st_mode)) {
-    // The path would be opened again at offset 0, and so include what an earlier reader has consumed.
-    const off_t offset = io::is_standard_input(path) ? io::get_file_system().lseek(STDIN_FILENO, 0, SEEK_CUR) : 0;
-    if (offset > 0) {
-      throw InvalidInputError(
-          "input {} is stdin at offset={}; pass - to read from there, or the file's path to read all of it", path,
-          offset);
-    }
+    io::reject_consumed_descriptor(path);
     return {inspect_input_file(path, status.st_size, layout), io::convert_status(status)};
   }
   if (std::max(layout.header_bytes, layout.trailer_bytes) > kMaxStreamSkipBytes) {

@@ -1,9 +1,10 @@
 """An input path that names a descriptor of the client is read through that descriptor."""
 
 import os
+import subprocess
 
 import pytest
-from harness.program import EXIT_INVALID_INPUT
+from harness.program import BINARY, EXIT_INVALID_INPUT
 from harness.records import assert_same_records, make_records, sort_records
 
 RECORDS = make_records(30)
@@ -45,3 +46,14 @@ def test_path_of_stdin_does_not_read_a_consumed_header_again(cluster, tmp_path, 
         result = cluster.spawn(*arguments, stdin=stdin).wait()
     output = cluster.get_bytes("input") if arguments[0] == "put" else result.stdout
     assert_same_records(sort_records(output), sort_records(RECORDS))
+
+
+@pytest.mark.parametrize("command", ["sort-file /dev/fd/3 -", "put copy /dev/fd/3", "get keys - --keys-from /dev/fd/3"])
+def test_path_of_any_descriptor_does_not_read_a_consumed_header_again(cluster, tmp_path, command):
+    cluster.put_bytes("input", RECORDS)
+    cluster.run("sort", "input", "keys", "--key", "0:99")
+    (tmp_path / "input").write_bytes(b"H" * 99 + b"\n" + b"1" * 99 + b"\n")
+    script = f'exec 3< input; read -u 3 header; "$0" {command}'
+    environment = {**os.environ, "PIPESORT_CLUSTER": str(cluster.client_config)}
+    result = subprocess.run(["bash", "-c", script, BINARY], cwd=tmp_path, env=environment, capture_output=True)
+    assert result.returncode == EXIT_INVALID_INPUT and b"offset=100" in result.stderr

@@ -63,8 +63,9 @@ void add_lookup_options(Command command, client::KeyQuery& query) {
 
 std::string read_key_lines(const std::string& path) {
   try {
-    return io::is_standard_input(path) ? io::read_until_end(FileDescriptor(::dup(STDIN_FILENO)), "stdin")
-                                       : io::read_small_file(path);
+    if (io::is_standard_input(path)) return io::read_until_end(FileDescriptor(::dup(STDIN_FILENO)), "stdin");
+    io::reject_consumed_descriptor(path);
+    return io::read_small_file(path);
   } catch (const IoError& error) {
     throw InvalidInputError("{}", error.what());
   }
