@@ -5,12 +5,16 @@
 #include "storage/files/manifest_layout.h"
 #include "storage/partition/key_index.h"
 #include "storage/partition/partition_reader.h"
+#include "storage/piece_read.h"
+#include "util/clock.h"
 #include "util/logging.h"
 
 namespace pipesort::client {
 namespace {
 
 constexpr std::size_t kMaxCachedReadCount = 16'384;
+// An index read that fails sooner, as on a broken connection, does not disable the rest of that index.
+constexpr std::chrono::seconds kMinTimeoutDuration{1};
 
 }  // namespace
 
@@ -114,6 +118,7 @@ void KeySearch::narrow_by_index(const pb::KeyIndex& index, Bounds& bounds, const
     return begin < end ? std::optional(begin / layout.keys_per_leaf) : std::nullopt;
   };
   if (!find_leaf(bounds[0]) && !find_leaf(bounds[1])) return;
+  const Clock::time_point start_time = Clock::now();
   try {
     if (layout.leaf_count > 1)
       search_file(layout.key_count, layout.leaf_count, index.first_record(), stride * layout.keys_per_leaf);
@@ -127,6 +132,8 @@ void KeySearch::narrow_by_index(const pb::KeyIndex& index, Bounds& bounds, const
     }
   } catch (const UnavailableError& error) {
     spdlog::debug("key_index_unreadable error={}", quote_log_value(error.what()));
+    const bool is_bad_replica = dynamic_cast<const storage::RemoteReplicaError*>(&error) != nullptr;
+    if (is_bad_replica || Clock::now() - start_time < kMinTimeoutDuration) return;
     const MutexLock lock(mutex_);
     unreadable_file_ids_.insert(index.file().id());
   }

@@ -16,6 +16,8 @@ constexpr std::chrono::milliseconds kMonitorInterval{100};
 constexpr double kProbeDelayFraction = 0.1;
 // That probe may be stuck in TCP's backoff, so further ones follow on new connections, this fraction apart.
 constexpr double kNewConnectionFraction = 0.25;
+// The ratio of a backoff to the silence that preceded it.
+constexpr int kBackoffFactor = 10;
 
 // Until the first reply: a guess that neither floods nor excludes the disk.
 constexpr double kGuessedDiskBytesPerSecond = 50e6;
@@ -85,14 +87,22 @@ void PeerClient::finish_call(const std::string& address, const std::exception_pt
   if (!error) {
     peer.last_contact_time = Clock::now();
     peer.is_unreachable = false;
+    peer.backoff_end_time = {};
   } else if (get_error_code(error) == ErrorCode::kUnavailable) {
     peer.is_unreachable = true;
+    const Clock::time_point now = Clock::now();
+    peer.backoff_end_time = std::max(peer.backoff_end_time, now + kBackoffFactor * (now - peer.last_contact_time));
   }
 }
 
 bool PeerClient::is_unreachable(const std::string& address) const {
   const MutexLock lock(mutex_);
   return peers_.contains(address) && peers_.at(address).is_unreachable;
+}
+
+bool PeerClient::is_in_backoff(const std::string& address) const {
+  const MutexLock lock(mutex_);
+  return peers_.contains(address) && Clock::now() < peers_.at(address).backoff_end_time;
 }
 
 void PeerClient::record_write_start(const std::string& address, std::uint32_t disk_index, std::size_t size) {

@@ -29,6 +29,10 @@ class PeerClient {
   // Returns whether the latest call or probe found the peer unreachable.
   bool is_unreachable(const std::string& address) const;
 
+  // Like is_unreachable(), but expires after a multiple of the time for which the peer had not answered when a call
+  // failed. So it lasts long after a timeout, and only briefly after a reset or a refused connection.
+  bool is_in_backoff(const std::string& address) const;
+
   // Track the writes to a peer's disk. `reply` is null if the write failed.
   void record_write_start(const std::string& address, std::uint32_t disk_index, std::size_t size);
   void record_write_end(const std::string& address, std::uint32_t disk_index, std::size_t size,
@@ -68,6 +72,7 @@ class PeerClient {
     // When a probe on a new connection was last answered.
     Clock::time_point last_new_connection_time;
     bool is_unreachable = false;
+    Clock::time_point backoff_end_time;
     // Cancels the pending calls. It is replaced after use.
     std::stop_source failure_source;
     std::map<std::uint32_t, RemoteDisk> disks;

@@ -4,6 +4,7 @@ import fcntl
 import re
 import signal
 import subprocess
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -12,7 +13,7 @@ import pytest
 from harness.clients import NamedClient
 from harness.exports import list_export_directories, read_export, submit_blocked_export
 from harness.network import CLIENTS, Network
-from harness.program import EXIT_FAILED
+from harness.program import COMMAND_TIMEOUT_SECONDS, EXIT_FAILED
 from harness.puts import wait_for_phase
 from harness.records import assert_same_records, make_records, sort_records
 from harness.stored_files import set_repair_delay
@@ -94,6 +95,67 @@ def test_lookup_of_many_keys_waits_only_once_for_a_silent_worker(start_cluster, 
     assert_same_records(client.wait().stdout, expected)
     # The worker has about 1,000 of the keys, and 64 are searched at once.
     assert client.stderr.count("replica_failover") < 500
+
+
+def test_lookup_of_many_keys_returns_to_a_worker_after_a_broken_connection(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=5, disks=1, threads=1)
+    with closing(Network(cluster)) as network:
+        for index in range(5):
+            cluster.kill("worker", index)
+        cluster.start()
+        cluster.put_bytes("input", RECORDS)
+        cluster.run("sort", "input", "sorted", "--parity")
+        partition = cluster.get_bytes("sorted", "--partition", 0)
+        records = [partition[offset:offset + 100] for offset in range(0, len(partition), 1000)]
+        (tmp_path / "keys").write_text("".join(record[:10].hex() + "\n" for record in records))
+        # Worker 0 has all keys. Rebuilding their records from the other disks would take several minutes.
+        cluster.throttle_workers("1MB/s")
+        with (tmp_path / "stderr").open("w") as log:
+            client = cluster.spawn("get", "sorted", "-", "--hex", "--keys-from", tmp_path / "keys", stderr=log)
+        wait_for_further_bytes(client, 1_000_000)
+        network.corrupt((0, CLIENTS))
+        wait_until(lambda: "replica_failover" in (tmp_path / "stderr").read_text(), "the connection has broken")
+        cluster.throttle_workers("1GB/s", [0])
+        output, _ = client.process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
+        assert client.process.returncode == 0
+        assert_same_records(output, b"".join(records))
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the search and the copy each wait for the worker")
+def test_key_range_waits_only_once_for_a_silent_worker(start_cluster):
+    cluster = start_cluster(nodes=5, disks=1, threads=1)
+    cluster.put_bytes("input", RECORDS)
+    cluster.run("sort", "input", "sorted", "--parity")
+    records = cluster.get_bytes("sorted", "--partition", 0)
+    bounds = ["--from", records[100_000:][:10].hex(), "--to", records[-100_000:][:10].hex()]
+    cluster.pause("worker", 0)
+    # The client's failure_timeout is 10 s.
+    result = cluster.run("get", "sorted", "-", "--hex", *bounds, timeout_seconds=18)
+    assert_same_records(result.stdout, records[100_000:-100_000])
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only the first pending key counts as progress")
+def test_lookup_with_a_pending_key_outlasts_two_broken_connections(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1, threads=1)
+    with closing(Network(cluster)) as network:
+        cluster.kill("worker", 0)
+        cluster.restart("worker", 1)
+        cluster.put_bytes("input", RECORDS)
+        cluster.run("sort", "input", "sorted", "--replicas", 1)
+        first, second = (cluster.get_bytes("sorted", "--partition", index) for index in (0, 1))
+        records = [first[500_000:500_100]] + [second[offset:offset + 100] for offset in range(0, len(second), 3000)]
+        (tmp_path / "keys").write_text("".join(record[:10].hex() + "\n" for record in records))
+        cluster.throttle_workers("10MB/s")
+        cluster.set_disk_fault(0, 0, "hang")
+        client = cluster.spawn("get", "sorted", "-", "--hex", "--keys-from", tmp_path / "keys")
+        for _ in range(2):
+            wait_for_further_bytes(client, 10_000_000)
+            network.corrupt((1, CLIENTS))
+        deadline = time.monotonic() + 2
+        wait_until(lambda: client.process.poll() is not None or time.monotonic() > deadline, "the read is corrupted")
+        cluster.set_disk_fault(0, 0, "none")
+        cluster.throttle_workers("1GB/s")
+        assert_same_records(client.wait().stdout, b"".join(records))
 
 
 @pytest.mark.core

@@ -110,8 +110,8 @@ struct PartitionReader::State {
     if (failure_count == 0 || piece.file_index != pieces[next_piece_index].file_index) {
       std::stable_partition(file.sources.begin(), file.sources.end(), [&](const Source& source) {
         // A worker stays unreachable until a call succeeds, and rebuilding costs too much to go on without trying one.
-        if (file.protected_file != nullptr && !avoids_unreachable_holders &&
-            !failed_addresses.contains(source.address)) {
+        if (file.protected_file != nullptr && !failed_addresses.contains(source.address) &&
+            !(avoids_unreachable_holders && context.peers->is_in_backoff(source.address))) {
           return true;
         }
         return source.address.empty() || !context.peers->is_unreachable(source.address);
