@@ -13,8 +13,10 @@ of their previous catalog, so that a mistyped `catalog_prefix` does not lock the
 **Cost.** A new cluster on the disks of an old one needs new tokens after its first start.
 
 **Open.** Until that worker registers, or if the first one has new disks, nothing tells the catalog from that of a new cluster, whose tokens are valid.
+A second start under the same mistyped prefix accepts the tokens that were created and revoked since the first, because that catalog
+revokes all tokens only once. An independent tester of the store, which is a model, removed an export that way. No fix was tried.
 
 **Failed attempt.** Adopting the reported workers, as after a restore, made the `import` fail as it should. But a cluster that is deliberately begun again on fewer machines then lists
 the others as down, and `test_backup_of_a_new_catalog_adopts_no_worker_of_the_previous_one` failed. The two cases have the same messages, so the omission stays open.
 
-**Tests.** test_lost_catalog.py, with two expected failures.
+**Tests.** test_lost_catalog.py, with three expected failures.

@@ -10,4 +10,8 @@
 
 **Cost.** One more field of a disk in the API. The error stays until the disk is scanned again, as at the worker's restart.
 
+**Open.** A failed deletion sets no `scan_failure`. So `retire` waits without a message if the directory is readable but not writable, or
+becomes inaccessible after the scan. An independent tester of the store, which is a model, found both. No fix was tried. The expected
+failure is `test_retirement_reports_a_dataset_directory_that_is_not_writable`.
+
 **Test.** `test_retirement_reports_a_dataset_directory_that_the_worker_cannot_enter` in test_drained_state.py.

@@ -169,6 +169,19 @@ def test_retirement_reports_a_dataset_directory_that_the_worker_cannot_enter(clu
         directory.chmod(0o700)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the scan of a disk reports a directory's error")
+def test_retirement_reports_a_dataset_directory_that_is_not_writable(cluster):
+    cluster.put_bytes("data", RECORDS)
+    directory = list_data_files(cluster, 0)[0].parent
+    cluster.stop()
+    directory.chmod(0o500)
+    try:
+        restart_with_permission_checks(cluster)
+        cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_REFUSED, timeout_seconds=15)
+    finally:
+        directory.chmod(0o700)
+
+
 def test_retirement_deletes_the_managed_copy_of_a_mirrored_import(cluster):
     for node_index in (0, 1):
         cluster.write_import_file(node_index, 0, "part", RECORDS)

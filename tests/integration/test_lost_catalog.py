@@ -70,6 +70,20 @@ def test_workers_return_from_a_mistyped_prefix(start_cluster):
     assert get_listing_status(cluster, token) == 200
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a catalog revokes all tokens only at its first worker")
+def test_second_start_under_a_mistyped_prefix_revives_no_token(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    for prefix in ("/current/", "/mistyped/", "/current/"):
+        restart_under_prefix(cluster, prefix)
+        wait_for_worker(cluster, "worker-0")
+    token = NamedClient(cluster, "writer", "former").token
+    wait_until(lambda: get_listing_status(cluster, token) == 200, "the token is valid")
+    Api(cluster).call("POST", "/v1/clients/former/revoke")
+    restart_under_prefix(cluster, "/mistyped/")
+    wait_for_worker(cluster, "worker-0")
+    assert get_listing_status(cluster, token) == 401
+
+
 def test_corrupt_leader_file_revokes_no_token(start_cluster):
     cluster = start_cluster(nodes=1, disks=2)
     cluster.put_bytes("data", RECORDS)
