@@ -15,7 +15,7 @@ directory and a new marker.
 
 ## Fix
 
-Once the removal is committed, `cancel` ends the job as succeeded, and so exits with 3. After `ENOSPC`, the worker
+Once the removal is committed, `cancel` exits with 3. At first it ended the job as succeeded. After `ENOSPC`, the worker
 renames `_SUCCESS` to `_INCOMPLETE`, and deletes one file at a time until its claim fits. Any claim that meets `ENOSPC`
 first deletes the staging directories of earlier attempts, which lets a rollback run on a full root. If they free too
 little, the old export stays in its backup until there is space.
@@ -23,10 +23,14 @@ little, the old export stays in its backup until there is space.
 An independent tester of the clients, which is a model, then saw `cancel` make an `unexport --older-than` succeed whose
 inspections had all failed, so that it removed nothing. Such a job now fails before it begins a removal.
 
-If only some inspections had failed, `cancel` still turned the exit code 1 into 0. It now ends the job as succeeded only
-if the job has told this leader's ledger that it knows of no unusable root, and of no export that only down workers have.
-Otherwise the job fails, and the removal continues. That is not stored, so after a failover the job must inspect again
-first. Letting the job run on was rejected, because the API answers a cancellation with the final status.
+If only some inspections had failed, `cancel` still turned the exit code 1 into 0. The first remedy let the job succeed only
+if it knew of no unusable root, and of no export that only down workers have. An independent tester of that fix, which is a
+model, showed that it missed a read-only root, whose inspection succeeds. So a job that is cancelled during its removal now
+always fails, and the removal continues. Letting the job run on was rejected, because the API answers a cancellation with
+the final status.
+
+That tester also saw `cancel` exit with 3 for an `unexport` that had failed earlier, because it tested the counter
+`unexport_deferred`. A cancellation now has its own event, `unexport_interrupted`.
 
 ## Rejected and failed attempts
 
@@ -35,6 +39,8 @@ readers.
 
 ## Cost
 
+A job that is cancelled during its removal exits with 1 even if the workers then remove everything.
+
 Those first deletions are checked against later attempts, but not [fenced](export-fencing.md). They could hit a later
 export only if the worker is paused between the check and the call, on a full shared root, for the whole of that export.
 
@@ -42,5 +48,5 @@ export only if the worker is paused between the check and the call, on a full sh
 
 `test_export_roots.py`: `test_unexport_that_has_begun_to_remove_is_not_cancelled`, `test_unexport_frees_a_full_root`.
 The power loss scenario `ExportRemovalWithoutSpace`.
-`test_unexport_begins_no_removal_if_every_inspection_fails`,
+`test_unexport_begins_no_removal_if_every_inspection_fails`, `test_cancellation_of_an_unexport_that_has_failed_exits_with_zero`,
 and the tests `test_cancellation_does_not_hide_*`.

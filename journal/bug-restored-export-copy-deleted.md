@@ -64,7 +64,7 @@ These were found by reading the code, and then reproduced. In each, the returnin
 | Case | Fix |
 | --- | --- |
 | A restore in place followed the job by less than the leader's clock was ahead | The limit is no longer the job's time, but the latest ctime of a `_SUCCESS` that the worker has itself reported: at its last export, its last rollback or the job's inspection. A worker that has reported none keeps the export |
-| The cleanup of a `--replace` was pending, which turned the comparison off | It is never off. A removal waits for the worker's running rollback, whose report raises the limit only if it has changed the ctime |
+| The cleanup of a `--replace` was pending, which turned the comparison off | It is never off. A removal waits for the worker's running rollback, whose report raises only the limit of jobs that begin after it |
 | No reference worker had completed its removal, so nobody was asked | All live ones are then asked for a copy that the job has not inspected, and up to three other workers that have completed theirs for the export |
 
 The leader's clock can only lower the limit, which protects a worker whose own clock was ahead at its last export.
@@ -83,12 +83,31 @@ These were also found by reading the code, and then reproduced. In each, the ret
 | --- | --- | --- |
 | `_SUCCESS` had a second hard link, as in a snapshot by `cp -al`, which turned the comparison of its ctime off | Fixed: only beside a backup or staging directory of pipesort. A link to an original now leaves it until the next `unexport` | `test_restore_in_place_survives_a_removal_if_the_marker_has_a_second_link` |
 | The fourth failed inspection of a reference worker counted as "not restored" | Fixed for a worker that has completed its removal: the ledger retries, and the part stays meanwhile | `test_removal_waits_for_a_reference_worker_with_an_unusable_root[False]` |
-| The same, if the reference worker's own cleanup is pending | Open. One failed disk keeps that cleanup pending and fails each inspection, so a wait would stop the removal from all other roots for good. Not tried | The case `True`, an expected failure |
-| The restore skipped the returning worker's equal files, and reached only a worker that is not asked | Open. Asking every holder needs up to 400 tasks for each returning worker, and would wait for any that is down. Not tried | `test_restore_on_one_of_two_reference_workers_keeps_the_missed_part[1]`, an expected failure |
-| The worker's clock was set back before a restore in place, which so got an earlier ctime than the export | Open. It needs the exact ctime of each directory, which is rejected above. The test shifts the clocks with libfaketime | `test_restore_in_place_survives_a_removal_after_the_worker_clock_is_set_back`, an expected failure |
+| The same, if the reference worker's own cleanup is pending | Open. One failed disk keeps that cleanup pending and fails each inspection, so a wait would stop the removal from all other roots for good. Tried and undone: with unlimited retries, a healthy worker's removal did not begin within 60 s in `test_restored_export_stays_although_three_workers_had_an_unusable_root[4]` and `test_restore_on_a_worker_that_is_no_reference_survives_a_cancelled_removal`. A failed disk and a root that hides a restore give the same report | The case `True`, an expected failure |
+| The restore skipped the returning worker's equal files, and reached only a worker that is not asked | Open. Asking every holder needs up to 400 tasks for each returning worker, and would wait for any that is down, which ends deferred removal while one machine is dead. No complete fix exists without that wait, since only that holder shows the restore. Asking all live holders would narrow the case, and was not tried | `test_restore_on_one_of_two_reference_workers_keeps_the_missed_part[1]`, an expected failure |
+| The worker's clock was set back before a restore in place, which so got an earlier ctime than the export | Open, not tried. No upper limit separates the two, since `cp -a` changes only the ctime, and here lowers it. It needs the exact ctime of each directory, which is rejected above for the catalog, and would otherwise be a new file on each worker. The test shifts the clocks with libfaketime | `test_restore_in_place_survives_a_removal_after_the_worker_clock_is_set_back`, an expected failure |
 
 Both tests of the fixes failed without them. By reading only, a restore in place also goes unnoticed on a worker that has crashed
 within a replacement's backup, between its link to `_SUCCESS` and the removal of that file.
+
+## A rollback that raised the limit, and leftovers
+
+An independent tester of the ctime limit, which is a model, found that a returning worker deleted a restore in place if it
+also rolled back a cancelled `--replace`, of another export or in another root. The rollback's report raised the pending
+removal's limit to the time of the return, and that one limit covers all of the worker's directories. A report now changes no
+pending cleanup. `test_rollback_of_another_export_does_not_delete_a_restore_in_place` failed without the fix.
+
+In these cases, a worker that has missed an `unexport` keeps an untouched part until the next one. The first is the cost
+of that fix, and the tester found the others, which the limit has introduced. They stay open without an attempt, because a higher
+limit deletes restored parts, as above. Each has an expected failure `test_returning_worker_*` in test_export_restores.py.
+
+| Case | Cause | Test |
+| --- | --- | --- |
+| The worker rolls back an earlier `--replace` on its return | The rollback changes the ctime | `removes_an_export_after_its_own_rollback` |
+| A rollback met a failover, or its worker was paused until it was lost | The repeated revocation changes nothing, and so reports no ctime | `removes_an_export_after_a_rollback_without_a_report` |
+| A `chmod -R` preceded the job | It changes the ctime as `cp -a` does | `removes_an_export_after_a_chmod_before_the_job` |
+| The worker shares a root with one that stays down | Only the last writer of `_SUCCESS` has reported its final ctime | `clears_a_root_that_it_shares_with_a_dead_worker` |
+| The worker died after its backup in a `--replace` that succeeded, and a later export was cancelled | That export's revocation restores the backup, with a new ctime | `removes_its_backup_after_a_later_cancelled_export` |
 
 ## Cost
 

@@ -16,6 +16,7 @@ from harness.exports import export_one_file
 from harness.exports import count_started_tasks, read_markers, restart_with_permission_checks, wait_for_tasks
 from harness.program import BINARY, EXIT_FAILED, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
+from harness.stored_files import set_repair_delay
 from harness.waiting import wait_until
 
 RECORDS = make_records(60_000)
@@ -110,6 +111,7 @@ def test_directory_of_a_running_spark_job_is_refused(cluster):
 
 @pytest.mark.parametrize("is_absolute", [False, True])
 def test_export_that_waits_for_input_delays_no_other_export(cluster, is_absolute):
+    set_repair_delay(cluster, "1h")
     restart_with_roots(cluster, lambda _: [cluster.directory / "shared"])
     cluster.put_bytes("scratch", RECORDS, "--replicas", 1)
     cluster.kill_workers_and_wait(2)

@@ -5,7 +5,7 @@ import os
 import re
 import shutil
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -14,7 +14,6 @@ from harness.backups import restore_under_new_prefix, run_catalog_command
 from harness.disk_images import use_disk_images
 from harness.exports import (
     count_started_tasks,
-    list_export_directories,
     restart_with_roots,
     submit_blocked_export,
     wait_for_tasks,
@@ -127,23 +126,45 @@ def test_restore_on_a_worker_that_is_no_reference_survives_a_cancelled_removal(s
         assert (directory / "_SUCCESS").exists()
 
 
-def test_returning_worker_removes_an_export_after_its_own_rollback(start_cluster):
-    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
-    cluster.put_bytes("data", make_records(90_000))
-    cluster.run("export", "data", "night")
-    roots = [cluster.list_disks(index)[0] / "export" for index in range(3)]
-    with use_disk_images(cluster, roots[1:2]) as [image]:
+@contextmanager
+def kill_worker_during_replacement(cluster):
+    """Kills worker 0 after its backup of the export `night`, and yields the frozen image that blocks the job `job`."""
+    roots = [cluster.list_disks(index)[0] / "export" for index in range(2)]
+    with use_disk_images(cluster, roots[1:]) as [image]:
         submit_blocked_export(cluster, "job", "export", "data", "night", "--replace", "--job-id", "job")
         image.freeze()
         cluster.throttle_workers("1GB/s")
         wait_until(lambda: list(roots[0].glob("night/.attempt-*/retired")), "worker 0 has made its backup")
         cluster.kill("worker", 0)
+        yield image
+
+
+@pytest.mark.xfail(strict=True, raises=LeftoverPartError, reason="a rollback changes the ctime, as a restore does")
+def test_returning_worker_removes_an_export_after_its_own_rollback(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", make_records(90_000))
+    cluster.run("export", "data", "night")
+    with kill_worker_during_replacement(cluster) as image:
+        cluster.run("cancel", "job")
+        image.thaw()
+        check_missed_removal(cluster, 0, cluster.list_disks(0)[0] / "export/night")
+
+
+def test_rollback_of_another_export_does_not_delete_a_restore_in_place(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", make_records(90_000))
+    cluster.run("export", "data", "day")
+    cluster.run("export", "data", "night")
+    directory = cluster.list_disks(0)[0] / "export/day"
+    backup = shutil.copytree(directory, cluster.directory / "backup")
+    with kill_worker_during_replacement(cluster) as image:
         cluster.run("cancel", "job")
         image.thaw()
         cluster.wait_until_down(0)
-        cluster.run("unexport", "night")
+        cluster.run("unexport", ".", "--older-than", "0s", "--job-id", "removal")
+        shutil.copytree(backup, directory, dirs_exist_ok=True)
         cluster.start()
-        wait_until(lambda: not list_export_directories(cluster), "the export is gone")
+        check_restored_part(cluster, 0, directory)
 
 
 def test_export_that_replaces_a_pending_removal_survives_a_failover(start_cluster):
@@ -265,6 +286,54 @@ def test_returning_worker_removes_an_export_after_a_catalog_restore(start_cluste
     restore_under_new_prefix(cluster, tmp_path / "backup")
     cluster.kill("worker", 1)
     check_missed_removal(cluster, 1, directories[1])
+
+
+@pytest.mark.xfail(strict=True, raises=LeftoverPartError, reason="a chmod changes the ctime, as a restore does")
+def test_returning_worker_removes_an_export_after_a_chmod_before_the_job(start_cluster):
+    cluster, directories = start_with_export(start_cluster, 2)
+    cluster.kill_workers_and_wait(1)
+    (directories[1] / "_SUCCESS").chmod(0o644)
+    check_missed_removal(cluster, 1, directories[1])
+
+
+def wait_for_removal(directory):
+    with suppress(AssertionError):
+        wait_until(lambda: not directory.exists(), "the part is gone", timeout_seconds=10)
+    if directory.exists():
+        raise LeftoverPartError(directory)
+
+
+@pytest.mark.xfail(strict=False, raises=LeftoverPartError, reason="only the last writer reports the final ctime")
+def test_returning_worker_clears_a_root_that_it_shares_with_a_dead_worker(start_cluster):
+    """Worker 2 has further roots, so it usually writes the shared _SUCCESS after worker 1."""
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    shared_root, *local_roots = [cluster.directory / f"root-{index}" for index in range(6)]
+    restart_with_roots(cluster, lambda index: [local_roots[:1], [shared_root], [*local_roots[1:], shared_root]][index])
+    cluster.put_bytes("data", make_records(90_000))
+    cluster.run("export", "data", "night")
+    cluster.kill_workers_and_wait(1, 2)
+    cluster.run("unexport", "night")
+    cluster.start_process("worker", 1)
+    wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker 1 is up")
+    wait_for_removal(shared_root / "night")
+
+
+@pytest.mark.xfail(strict=False, raises=LeftoverPartError, reason="the later revocation restores the backup first")
+def test_returning_worker_removes_its_backup_after_a_later_cancelled_export(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", make_records(90_000))
+    cluster.run("export", "data", "night")
+    with kill_worker_during_replacement(cluster) as image:
+        image.thaw()
+        cluster.run("wait", "job")
+        cluster.throttle_workers("10kB/s", [2])
+        cluster.run("export", "data", "night", "--replace", "--job-id", "later", "--detach")
+        cluster.wait_for_status("later", lambda status: status["phase"] == "write", "it writes")
+        cluster.run("cancel", "later")
+        cluster.throttle_workers("1GB/s")
+        cluster.run("unexport", "night")
+        cluster.start()
+        wait_for_removal(cluster.list_disks(0)[0] / "export/night")
 
 
 def is_waiting_for_thaw(cluster, worker_index):

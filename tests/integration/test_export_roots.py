@@ -160,7 +160,7 @@ def test_unexport_that_has_begun_to_remove_is_not_cancelled(cluster):
         cluster.wait_for_status("removal", lambda status: status["phase"] == "remove", "it removes")
         cluster.run("cancel", "removal", expected_exit_code=EXIT_REFUSED)
         image.thaw()
-        assert cluster.run_json("wait", "removal")["counters"]["unexport_deferred"] == 1
+        assert "cancelled during its removal" in cluster.run("wait", "removal", expected_exit_code=EXIT_FAILED).stderr
         wait_until(lambda: not list_export_directories(cluster), "the export is gone")
 
 
@@ -182,6 +182,24 @@ def test_cancellation_does_not_hide_an_unusable_root_from_an_unexport(start_clus
         exit_code = cluster.run("wait", "removal", expected_exit_code=None).exit_code
         roots[1].chmod(0o755)
         assert exit_code == EXIT_FAILED
+
+
+def test_cancellation_does_not_hide_a_read_only_root(cluster):
+    with use_disk_images(cluster, [cluster.list_disks(index)[0] / "export" for index in range(2)]) as images:
+        images[1].remount_read_only()
+        images[0].freeze()
+        cluster.run("unexport", "night", "--job-id", "removal", "--detach")
+        cluster.wait_for_status("removal", lambda status: status["phase"] == "remove", "it removes")
+        cluster.run("cancel", "removal", expected_exit_code=EXIT_REFUSED)
+        images[0].thaw()
+        cluster.run("wait", "removal", expected_exit_code=EXIT_FAILED)
+
+
+def test_cancellation_of_an_unexport_that_has_failed_exits_with_zero(cluster):
+    cluster.configure("worker", 0, export_roots=[str(get_root(cluster)), str(cluster.directory / "missing")])
+    cluster.restart("worker", 0)
+    cluster.run("unexport", "night", "--job-id", "removal", expected_exit_code=EXIT_FAILED)
+    cluster.run("cancel", "removal")
 
 
 def test_cancellation_does_not_hide_an_export_that_lies_only_on_a_down_worker(start_cluster):

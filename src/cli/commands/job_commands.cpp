@@ -20,7 +20,7 @@ void cancel_job(Context& context, const std::string& job_id) {
   const pb::JobStatus status = follow_job(context, context.get_api().cancel_job(job_id));
   context.print_committed_result(status, format_job_result(status));
   if (status.state() == pb::JobStatus::succeeded) throw RefusedError("job {} has already succeeded", job_id);
-  if (status.counters().contains("unexport_deferred"))
+  if (status.counters().contains("unexport_interrupted"))
     throw RefusedError("job {} has begun a removal, which the workers finish", job_id);
 }
 

@@ -397,21 +397,13 @@ void ExportLedger::handle_report(std::uint64_t attempt, const std::string& worke
   if (report.state() == pb::TaskReport::running) return;
   tasks_.release_task(report.task_id());
   const auto& ctimes_ms = report.dataset_result().export_marker_ctimes_ms();
+  // Pending cleanups keep their limit, which also guards restores in the other directories of `worker`.
   if (!ctimes_ms.empty() && cleanups_.at(attempt).record.task().step() == pb::ExportTask::revoke)
-    record_rollback(attempt, worker, std::ranges::max(ctimes_ms));
+    set_marker_ctimes({{worker, std::ranges::max(ctimes_ms)}});
   std::map<std::string, Progress>& workers = cleanups_.at(attempt).workers;
   if (may_retry_help(report)) return schedule_retry(workers.at(worker));
   workers.erase(worker);
   has_changed_ = true;
-}
-
-// The cleanup of an earlier job gets no new ctime, because the replacement may have found a restored export.
-void ExportLedger::record_rollback(std::uint64_t attempt, const std::string& worker, std::int64_t ctime_ms) {
-  set_marker_ctimes({{worker, ctime_ms}});
-  for (auto& [later_attempt, cleanup] : cleanups_) {
-    if (later_attempt > attempt && may_have_retired_any(cleanups_.at(attempt).record.task(), cleanup.record.task()))
-      raise_marker_ctime(cleanup.record, worker, ctime_ms);
-  }
 }
 
 void ExportLedger::stage_record() {

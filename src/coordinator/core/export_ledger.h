@@ -47,12 +47,6 @@ class ExportLedger {
   const pb::ExportTask& get_cleanup_task(const std::string& job_id) {
     return find_running_job(job_id)->second.record.task();
   }
-  // These require has_begun(job_id), and tell whether an unexport expects to leave no export that it selects. A new
-  // attempt or leader starts with false.
-  void set_expects_success(const std::string& job_id, bool expects_success) {
-    find_running_job(job_id)->second.expects_success = expects_success;
-  }
-  bool expects_success(const std::string& job_id) { return find_running_job(job_id)->second.expects_success; }
   // Returns the number that an attempt would get now. It is about the Unix time in milliseconds.
   std::uint64_t get_next_attempt() const;
   // Returns the highest number of an attempt that is known to be at least `age_ms` old.
@@ -103,7 +97,6 @@ class ExportLedger {
     std::map<std::string, Progress> workers;
     // All candidates for `record.reference_workers`. They are not stored, and are dropped at the job's end.
     WorkersByExportId holders = {};
-    bool expects_success = false;
   };
 
   std::map<std::uint64_t, Cleanup>::iterator find_running_job(const std::string& job_id);
@@ -117,7 +110,6 @@ class ExportLedger {
   void schedule_retry(Progress& progress) const;
   void start_cleanup(std::uint64_t attempt, const std::string& worker);
   void handle_report(std::uint64_t attempt, const std::string& worker, const pb::TaskReport& report);
-  void record_rollback(std::uint64_t attempt, const std::string& worker, std::int64_t ctime_ms);
   void stage_record();
 
   TermState& term_;

@@ -84,9 +84,6 @@ class UnexportJob final : public Job {
     }
     inspected_parts_ = list_export_parts(outcomes);
     begin_export_attempt(ledger_, outcomes, task_);
-    ledger_.set_expects_success(
-        context_.get_job_id(),
-        describe_unusable_root(outcomes).empty() && list_keeping_holders(list_completed_workers(outcomes)).empty());
     run_step(pb::ExportTask::remove, std::bind_front(&UnexportJob::finish, this));
   }
 
@@ -136,10 +133,8 @@ class UnexportJob final : public Job {
 
   void finish(const TaskOutcomes& outcomes) {
     completed_workers_.merge(list_completed_workers(outcomes));
-    if (!describe_unusable_root(outcomes).empty()) {
-      ledger_.set_expects_success(context_.get_job_id(), false);
-      if (++removal_count_ < kMaxRemovalCount)
-        return run_step(pb::ExportTask::remove, std::bind_front(&UnexportJob::finish, this));
+    if (!describe_unusable_root(outcomes).empty() && ++removal_count_ < kMaxRemovalCount) {
+      return run_step(pb::ExportTask::remove, std::bind_front(&UnexportJob::finish, this));
     }
     forget_deleted_exports([this, outcomes] { end_job(outcomes); });
   }

@@ -740,8 +740,7 @@ void JobRunner::cancel() {
   if (!get_request().has_unexport() || !cluster_.exports.has_begun(get_job_id())) {
     return abort(CancelledError("the job was cancelled"));
   }
-  add_event("unexport_deferred", "the removal had begun before the cancellation, so the workers finish it");
-  if (cluster_.exports.expects_success(get_job_id())) return succeed();
+  add_event("unexport_interrupted", "the removal had begun before the cancellation, so the workers finish it");
   abort(Error(ErrorCode::kFailed,
               "the job was cancelled during its removal, and exported files may remain in directory={}; repeat the "
               "command",

@@ -95,7 +95,7 @@ class JobRunner final : public ResumableJobContext {
   void requeue();
   // The code of `error` is kCancelled or the reason of a failure.
   void abort(const Error& error);
-  // Ends the job as cancelled, or as succeeded or failed if its effect can no longer be prevented.
+  // Ends the job as cancelled, or as failed if its effect can no longer be prevented.
   void cancel();
   pb::PutAllocation allocate_put_files(const pb::PutAllocationRequest& request);
   // Throws RefusedError, without failing the job, if another client has requested the commit of other records.
