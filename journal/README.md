@@ -188,7 +188,7 @@ called the accumulator.
 ## Bugs of release 0.4.1
 
 Each entry has one bug, of that release or of a fix after it. [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md) has what the
-fixes cost a sort, and [contradictions-and-exceptions](contradictions-and-exceptions.md) how conflicting promises were settled.
+fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md) how conflicting promises were settled.
 
 - [A-1: A recovery round published wrong parity and corrupt records](bug-a-1-stripe-overflow.md)
 - [A-2: A merge committed a history without rack protection after a rack had rebooted](bug-a-2-rack-reboot.md)
@@ -301,21 +301,29 @@ fixes cost a sort, and [contradictions-and-exceptions](contradictions-and-except
 - [K39: `test_merged_output_is_kept[first]` failed if its fault came late](bug-k39-late-fault-in-a-merge-test.md)
 - [K40: Four tests that failed once](bug-k40-tests-that-failed-once.md)
 - [A job is admitted on the free space from before a put](bug-admission-on-stale-free-space.md)
+- [A repeated API submission without `submission_id` can report an outdated success](bug-api-resubmission-uses-earlier-check.md)
+- [A backup replaced a symbolic link](bug-backup-replaces-link.md)
 - [One bad sector marked up to 4 MiB as damaged](bug-bad-sector-marks-request.md)
+- [Twelve blocked reads stop all reads of a mount](bug-blocked-reads-stop-mount.md)
 - [A cancelled repair leaves an intact partition marked as corrupt](bug-cancelled-rebuild-unavailable.md)
 - [A changed imported file on a tmpfs stayed healthy](bug-changed-tmpfs-file-healthy.md)
+- [`sort-file /dev/fd/5 -` read its own output if descriptor 5 was closed](bug-closed-descriptor-as-input.md)
 - [`put NAME -` hung if its stdin was closed](bug-closed-stdin.md)
 - [Open: a consumer that compares only `attempt` misses a rollback](bug-consumer-misses-rollback.md)
+- [One changed digit in leader.json failed all jobs](bug-corrupt-leader-file.md)
+- [One dead connection hung a sort for 10 minutes](bug-dead-data-connection.md)
 - [A worker that had died was marked as slow](bug-dead-worker-marked-slow.md)
 - [A deadline did not preempt while its job waited for a name](bug-deadline-behind-writer.md)
 - [A default `put` kept one copy for good](bug-default-replicas-during-outage.md)
 - [A denial after a refused connection exits with 5](bug-denial-after-refused-connection.md)
 - [A command exited with 3 although it had taken effect](bug-denied-retry.md)
+- [A brief lack of descriptors marked intact input as bad](bug-descriptor-limit-marks-replica-bad.md)
 - [A deeply dotted TOML key crashes a process](bug-dotted-toml-key.md)
 - [With a worker down, a replacement drops rack protection](bug-down-worker-drops-rack-protection.md)
 - [A drain during a merge failed it](bug-drain-fails-merge.md)
 - [A drain lowered the protection of new datasets](bug-drain-lowers-protection.md)
 - [A dry run ignores a token's write prefix and priority](bug-dry-run-ignores-limits.md)
+- [An empty catalog revived revoked tokens](bug-empty-catalog-revives-tokens.md)
 - [An empty export succeeded without a marker](bug-empty-export-without-marker.md)
 - [`unexport --older-than` deleted a new export](bug-export-age-after-clock-correction.md)
 - [An export completed a directory in which Spark was writing](bug-export-into-spark-directory.md)
@@ -325,6 +333,7 @@ fixes cost a sort, and [contradictions-and-exceptions](contradictions-and-except
 - [A lost worker and a failover during sampling fail an admitted sort](bug-failover-repeats-admission.md)
 - [`put NAME /dev/stdin` hung on a FIFO whose writer had finished](bug-fifo-on-stdin.md)
 - [A file that was finished during a registration stayed](bug-file-after-registration.md)
+- [`generate --parity` fails beside another job's reservation](bug-generate-reserves-no-parity.md)
 - [A generation that a reader still held was never repaired](bug-held-generation-not-repaired.md)
 - [An import duplicates or omits files](bug-import-selects-wrong-files.md)
 - [Imported files did not follow their disks](bug-imports-on-reordered-disks.md)
@@ -337,8 +346,12 @@ fixes cost a sort, and [contradictions-and-exceptions](contradictions-and-except
 - [A missed deadline fires no alert](bug-late-job-alert.md)
 - [A leftover next/token gives a client an invalid token](bug-leftover-next-token.md)
 - [Four defects at the limits of `get` and `sort-file`](bug-limits-of-get-and-sort-file.md)
+- [A cycle of symbolic links outside the import roots crashed a worker](bug-link-cycle-crashes-worker.md)
+- [A job ID of 200 bytes could not be retried](bug-long-job-id-not-retried.md)
 - [A commit stores megabytes of skipped paths](bug-long-skipped-paths.md)
+- [A lookup of many keys failed in a rolling reboot, and stalled on a silent worker](bug-lookup-and-lost-workers.md)
 - [The lookup of an imported file shows unreadable datasets](bug-lookup-shows-unreadable-datasets.md)
+- [Many files near the memory limit: a refused export, and a sort that hangs](bug-many-files-near-memory-limit.md)
 - [A dataset stayed unavailable after its file had returned](bug-mark-outlasts-open-failure.md)
 - [A removal that 0.4.1 has deferred deletes another export or imported files](bug-migrated-removal-deletes-export.md)
 - [A misdirected write passed all checksums](bug-misdirected-sector.md)
@@ -370,12 +383,14 @@ fixes cost a sort, and [contradictions-and-exceptions](contradictions-and-except
 - [A repeated import of many files exits with 5 while a sort runs](bug-rerun-waits-for-memory.md)
 - [A reservation does not cover a lost failure domain](bug-reservation-ignores-domains.md)
 - [A restore deleted a replaced dataset that a mount had open](bug-restore-drops-leases.md)
+- [A restore forgets the removal that a down worker has missed](bug-restore-forgets-deferred-unexport.md)
 - [After a restore, import omits a newer worker that is down](bug-restore-forgets-newer-worker.md)
 - [After a restore, running workers refused to repair a dataset that they had deleted](bug-restored-dataset-stays-deleted.md)
 - [A returning worker deletes a restored copy of an export](bug-restored-export-copy-deleted.md)
 - [`nodes retire` lowers the protection of a mirrored import](bug-retire-drops-mirror.md)
 - [`nodes retire` fails for a loss on another worker](bug-retire-fails-for-loss-elsewhere.md)
 - [A data file without checksums was never deleted](bug-retire-leaves-file-without-checksums.md)
+- [A retirement left the files of a directory that the worker cannot enter](bug-retire-misses-unreadable-directory.md)
 - [The old files of a returned worker replaced an import](bug-returned-worker-outdates-import.md)
 - [A rollback needed a free block](bug-rollback-on-full-root.md)
 - [A rotation as root stops the services](bug-rotation-as-root.md)
@@ -392,8 +407,10 @@ fixes cost a sort, and [contradictions-and-exceptions](contradictions-and-except
 - [A replica that a scrub had rewritten failed its next read](bug-stale-checksums-after-repair.md)
 - [A standby exited if it won an election while its credential files were being replaced](bug-standby-exits-during-credential-replacement.md)
 - [A worker with an import root on a dead disk could not start](bug-start-with-dead-root.md)
+- [`put NAME /dev/stdin` read a header that the shell had consumed](bug-stdin-path-rereads-header.md)
 - [Commands print another client's terminal escape codes](bug-terminal-escape-codes.md)
 - [A sort ran out of space on failure domains of unequal size](bug-unequal-domains-exceed-reservation.md)
+- [`unexport --older-than` left a deep export, and exited with 0](bug-unexport-misses-deep-export.md)
 - [An import checked the mounts of the wrong roots](bug-unmounted-root-behind-link.md)
 - [A command that had taken effect exited with 1 if stdout was full](bug-unprintable-result.md)
 - [A rebuild from wrong parity deleted the intact originals](bug-unverified-rebuild-deletes-original.md)

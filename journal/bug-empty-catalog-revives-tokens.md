@@ -20,3 +20,7 @@ revokes all tokens only once. An independent tester of the store, which is a mod
 the others as down, and `test_backup_of_a_new_catalog_adopts_no_worker_of_the_previous_one` failed. The two cases have the same messages, so the omission stays open.
 
 **Tests.** test_lost_catalog.py, with three expected failures.
+
+**Open regression.** An independent tester of the fix, which is a model, found that `commit_new_workers` also takes a catalog for new
+after `nodes remove` of every worker. A first worker with another cluster's `leader.json` then revokes all tokens. No fix was tried.
+The fix stays, because a revived token is worse. `test_token_survives_the_replacement_of_the_only_worker` is an expected failure.

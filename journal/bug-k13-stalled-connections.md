@@ -22,6 +22,9 @@ Five fresh seeds (8201 to 8205, the first with 3% of loss) then also removed onl
 workers (seed 9301, 140 MB of memory each), which took 183 s against 105 s predicted, beside builds and tests, and was verified.
 All of these nights ran without `TCP_RTO_MAX_MS`.
 
+With the timeout for a dead connection (3c9b877c), the seeds 8301 to 8305 on 40 workers, the first with 3% of loss, also succeeded,
+evicted no worker, and marked one as slow. The night on 200 workers was not repeated.
+
 Rebuild reads still bypass the grants. Bounding them was not tried.
 
 **Cost.** A fault that breaks only one connection is found after 100 s instead of 20. A silent peer gets up to eight

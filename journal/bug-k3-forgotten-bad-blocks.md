@@ -28,3 +28,8 @@ worker's restart, only reading the file finds it again. It is the expected failu
 
 **Tests.** `test_damage_that_get_has_met_outlasts_a_restart_of_all_processes`,
 `test_bad_block_on_a_read_only_disk_stays_known` and `test_rm_deletes_the_damage_file` in test_known_damage.py.
+
+**Open regression.** An independent tester, which is a model, found that a restore keeps the `is_unstored` blocks of its backup by
+file ID, even if the replica has been repaired since. `ls` then shows too little protection until a repair finds the replica
+intact. No fix was tried. The fix stays, because a corrupt replica that counts as intact is worse.
+`test_restore_does_not_mark_a_repaired_replica` is an expected failure.

@@ -15,3 +15,8 @@ becomes inaccessible after the scan. An independent tester of the store, which i
 failure is `test_retirement_reports_a_dataset_directory_that_is_not_writable`.
 
 **Test.** `test_retirement_reports_a_dataset_directory_that_the_worker_cannot_enter` in test_drained_state.py.
+
+**Open regressions.** An independent tester of the fix, which is a model, found two. With one `scan_failure`, `retire_node` ignores
+`is_deleting` of the whole worker, so it does not wait for the other disks. And only a new scan resets `scan_failure`, so the command
+exits with 3 for a directory that has been deleted. No fix was tried. The fix stays, because the old exit code 0 was worse. The
+expected failures are in test_open_operator_limits.py.

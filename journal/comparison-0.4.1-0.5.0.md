@@ -16,6 +16,10 @@ After a loss, the job restores the second parity before its commit. Release 0.4.
 The second CRC of checksum format 2 is within the noise: the unthrottled sort took 10.9 to 11.4 CPU seconds per GB with
 0.4.1, and 11.0 in each run with the fixes. With a lost worker, the figures were 17.9 to 20.6, and 20.6 to 20.9.
 
+Three more alternating runs of the first two rows, at f5e14d40, agree. As sums of their phases, the healthy sort took 66.9, 66.9
+and 66.7 s with 0.4.1, and 67.1, 67.3 and 67.3 s with the fixes. With the lost worker, the times were 106.4, 105.7 and 106.4 s,
+and 112.5, 112.7 and 112.1 s.
+
 ## Other commands
 
 Commits 4e68a50 and dc30fd83 ran alternately, five times each after one warm-up, on the same kind of machine. The cluster
