@@ -142,3 +142,8 @@ No remedy covers a worker that was down before the upgrade, since no other has a
 `test_export_checks.py`: the tests with `returning_worker`, `holder`, `identity` or `tar` in their names.
 
 `test_export_restores.py`, and `ExportLedgerTest`.
+
+**Open regression.** An independent tester, which is a model, found a further cost of the rollback that raises no limit. After a
+cancelled `--replace` and its successful retry, a returning worker keeps its part of the old export. The new export is whole.
+The change stays, because the loss was worse. `test_returning_worker_removes_its_old_part_after_a_retried_replacement` is an
+expected failure.

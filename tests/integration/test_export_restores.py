@@ -14,6 +14,9 @@ from harness.backups import restore_under_new_prefix, run_catalog_command
 from harness.disk_images import use_disk_images
 from harness.exports import (
     count_started_tasks,
+    find_export_error,
+    list_export_directories,
+    read_latest_export,
     restart_with_roots,
     submit_blocked_export,
     wait_for_tasks,
@@ -148,6 +151,30 @@ def test_returning_worker_removes_an_export_after_its_own_rollback(start_cluster
         cluster.run("cancel", "job")
         image.thaw()
         check_missed_removal(cluster, 0, cluster.list_disks(0)[0] / "export/night")
+
+
+@pytest.mark.xfail(strict=False, raises=LeftoverPartError, reason="a rollback changes the ctime, as a restore does")
+def test_returning_worker_removes_its_old_part_after_a_retried_replacement(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    records = make_records(90_000)
+    cluster.put_bytes("data", records)
+    cluster.run("export", "data", "night")
+    with kill_worker_during_replacement(cluster) as image:
+        cluster.run("cancel", "job")
+        image.thaw()
+        cluster.wait_until_down(0)
+        cluster.run("export", "data", "night", "--replace", "--job-id", "job", "--retry-failed")
+        directory = cluster.list_disks(0)[0] / "export/night"
+        log_path = cluster.directory / "worker-0" / "worker.log"
+        cluster.start()
+        wait_until(lambda: not directory.exists() or "export_kept" in log_path.read_text(), "the cleanup has run")
+        has_old_part = directory.exists()
+        assert read_latest_export(list_export_directories(cluster)) == records
+        cluster.run("export", "data", "night", "--replace")
+        # The workers delete their backups after the confirmation.
+        wait_until(lambda: find_export_error(list_export_directories(cluster)) is None, "only the new export remains")
+        if has_old_part:
+            raise LeftoverPartError(directory)
 
 
 def test_rollback_of_another_export_does_not_delete_a_restore_in_place(start_cluster):
