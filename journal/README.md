@@ -317,7 +317,7 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [A default `put` kept one copy for good](bug-default-replicas-during-outage.md)
 - [A denial after a refused connection exits with 5](bug-denial-after-refused-connection.md)
 - [A command exited with 3 although it had taken effect](bug-denied-retry.md)
-- [A brief lack of descriptors marked intact input as bad](bug-descriptor-limit-marks-replica-bad.md)
+- [A brief lack of descriptors marks intact input as bad](bug-descriptor-limit-marks-replica-bad.md)
 - [A deeply dotted TOML key crashes a process](bug-dotted-toml-key.md)
 - [With a worker down, a replacement drops rack protection](bug-down-worker-drops-rack-protection.md)
 - [A drain during a merge failed it](bug-drain-fails-merge.md)

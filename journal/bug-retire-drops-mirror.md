@@ -22,3 +22,6 @@ release to 2, and copies its files once fewer than two of its readers remain.
 
 **Tests.** `test_retirement_keeps_the_protection_of_a_default_mirrored_import` and
 `test_mirrored_import_survives_a_loss_after_the_retirement_of_both_mirrors` in test_drained_state.py.
+
+**Open regression.** An independent tester, which is a model, showed on data of 0.2.0 that a retirement now leaves a shared import with
+two readers instead of three. No fix was tried, and it has no test. The fix stays, because a mirror with one copy is worse.

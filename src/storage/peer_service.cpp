@@ -5,7 +5,6 @@
 #include <limits>
 #include <map>
 
-#include "io/io_error.h"
 #include "record/input_validation.h"
 #include "record/sort_key.h"
 #include "storage/files/block_checksums.h"
@@ -283,9 +282,6 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       throw;
     } catch (const std::system_error&) {
       // It also remembers that the read of its checksum file got no thread.
-      readers_.clear();
-      throw;
-    } catch (const io::ResourceLimitError&) {
       readers_.clear();
       throw;
     }

@@ -1,5 +1,6 @@
-"""Expected failures for the known issues of retirements, restores and replaced workers."""
+"""Expected failures for the known issues of retirements, restores, replaced workers and removals of exports."""
 
+import os
 import shutil
 import subprocess
 from contextlib import suppress
@@ -11,7 +12,8 @@ from harness.backups import restore_under_new_prefix, run_catalog_command
 from harness.clients import NamedClient
 from harness.corruption import flip_byte
 from harness.disk_images import use_disk_images
-from harness.exports import restart_with_permission_checks
+from harness.exports import list_export_directories, restart_with_permission_checks
+from harness.program import EXIT_REFUSED
 from harness.records import make_records
 from harness.stored_files import get_condition, list_data_files, list_locations, set_repair_delay
 from harness.waiting import wait_until
@@ -105,3 +107,63 @@ def test_restore_does_not_mark_a_repaired_replica(start_cluster, tmp_path):
         assert cluster.get_bytes("data") == RECORDS
         if condition != ("healthy", 1):
             raise KnownIssueError(f"condition={condition}")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="ENAMETOOLONG counts as an unusable root")
+def test_removal_by_age_ignores_a_foreign_path_beyond_path_max(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.put_bytes("data", RECORDS)
+    cluster.run("export", "data", "night")
+    root, name = cluster.list_disks(0)[0] / "export", "d" * 250
+    try:
+        subprocess.run(["mkdir", "-p", os.path.join(*[name] * 20)], cwd=root, check=True)
+        result = cluster.run("unexport", ".", "--older-than", "0s", expected_exit_code=None)
+    finally:
+        subprocess.run(["rm", "-rf", name], cwd=root, check=True)
+    if "File name too long" in result.stderr:
+        raise KnownIssueError(result.stderr)
+    assert result.exit_code == 0
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the directory '.' selects no recorded export")
+def test_removal_by_age_forgets_a_deleted_export(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS, "--replicas", 3)
+    cluster.run("export", "data", "night")
+    directories = list_export_directories(cluster)
+    holder = next(path for path in directories if list(path.glob("part-*"))).parents[2].name
+    for directory in directories:
+        shutil.rmtree(directory)
+    cluster.run("unexport", ".", "--older-than", "0s")
+    cluster.kill_workers_and_wait(int(holder.removeprefix("worker-")))
+    result = cluster.run("nodes", "remove", holder, expected_exit_code=None)
+    if "holds a part of the exports" in result.stderr:
+        raise KnownIssueError(result.stderr)
+    assert result.exit_code == 0
+
+
+@pytest.mark.xfail(strict=False, raises=KnownIssueError, reason="only a succeeded removal outdates an earlier export")
+def test_cancelled_removal_is_not_undone_by_an_earlier_export(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS)
+    cluster.put_bytes("single", make_records(90_000), "--replicas", 1)
+    roots = [cluster.list_disks(index)[0] / "export" for index in range(3)]
+    with use_disk_images(cluster, roots[:1]) as (image,):
+        cluster.run("export", "data", "night")
+        for root in roots:
+            (root / "latest").symlink_to("night")
+        cluster.kill_workers_and_wait(2)
+        cluster.run("export", "single", "night", "--replace", "--job-id", "earlier", "--detach")
+        image.freeze()
+        try:
+            cluster.run("unexport", "latest", "--job-id", "removal", "--detach")
+            cluster.wait_for_status("removal", lambda status: status["phase"] == "remove", "the removal has begun")
+            cluster.run("cancel", "removal", expected_exit_code=EXIT_REFUSED)
+        finally:
+            image.thaw()
+        wait_until(lambda: not list_export_directories(cluster, node_pattern="[01]"), "the export is gone")
+        cluster.start()
+        exit_code = cluster.run("wait", "earlier", expected_exit_code=None).exit_code
+        if exit_code == 0:
+            raise KnownIssueError("the earlier export has succeeded")
+        assert exit_code == EXIT_REFUSED

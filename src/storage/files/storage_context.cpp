@@ -1,6 +1,5 @@
 #include "storage/files/storage_context.h"
 
-#include "io/io_error.h"
 #include "storage/files/file_store.h"
 #include "util/random_id.h"
 
@@ -24,9 +23,6 @@ void rethrow_as_replica_error(const DataFileInfo& file, const pb::Replica& repli
   try {
     throw;
   } catch (const CancelledError&) {
-    throw;
-  } catch (const io::ResourceLimitError&) {
-    // The coordinator would mark an intact replica as bad.
     throw;
   } catch (const Error& error) {
     const bool is_damaged = dynamic_cast<const CorruptionError*>(&error) != nullptr ||

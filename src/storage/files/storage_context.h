@@ -94,7 +94,6 @@ class ChangedFileError : public IoError {
 };
 
 // Rethrows the exception being handled. A failure of the replica becomes a BadReplicaError that names it.
-// CancelledError and io::ResourceLimitError are no such failures.
 [[noreturn]] void rethrow_as_replica_error(const DataFileInfo& file, const pb::Replica& replica);
 
 }  // namespace pipesort::storage

@@ -5,7 +5,6 @@
 #include <optional>
 #include <set>
 
-#include "io/io_error.h"
 #include "storage/parity/piece_rebuild.h"
 #include "storage/peer_client.h"
 #include "storage/peer_protocol.h"
@@ -258,8 +257,6 @@ Buffer PartitionReader::read_next(const std::stop_token& stop) {
     } catch (const RemoteReplicaError& error) {
       state.fail_over(error, /*is_bad_replica=*/true);
     } catch (const UnavailableError& error) {
-      state.fail_over(error, /*is_bad_replica=*/false);
-    } catch (const io::ResourceLimitError& error) {
       state.fail_over(error, /*is_bad_replica=*/false);
     }
   }

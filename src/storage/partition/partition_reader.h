@@ -45,7 +45,7 @@ class PartitionReader {
   // Returns the next size() bytes of whole records, which start at data(), or an empty buffer at the end. The buffer
   // may be passed to FileWriter::append(). Holding buffers reduces read-ahead, and holding more than one may block
   // forever. If no replica is readable, throws the last one's error: BadReplicaError if it is local, otherwise
-  // UnavailableError. Also throws InvalidRecordError, io::ResourceLimitError and CancelledError.
+  // UnavailableError. Also throws InvalidRecordError and CancelledError.
   Buffer read_next(const std::stop_token& stop);
 
  private:
