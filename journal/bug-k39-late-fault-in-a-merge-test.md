@@ -15,3 +15,8 @@ quarter of the records still ends inside that key, which covers 19% to 49% of th
 With random delays of up to 1.5 s, all 30 runs of the four slow cases passed, after 49 starts.
 
 **Cost.** A late fault costs the test about 8 s.
+
+**Open: a fault that comes early.** The case `failed-parity` failed once in a whole run, at a load average above 100, with the
+event `finished_ranges_lost`. With the fault 0.03 to 0.3 s after the start of the merge, 1 of 34 runs had that event too, and all 34
+had the right output. The likely cause is that more than half of the little merged output lay on the failed disk. The sort then
+repeats that partition, as docs/fault-tolerance.md says and 0.4.1 does, while the test assumes that it is always kept. The test is unchanged.
