@@ -68,7 +68,7 @@ io::DiskRequest ScratchSpace::make_request(io::IoDirection direction, const Scra
                           .file = files_.get_file(extent.disk_index),
                           .offset = extent.first_page_index * page_size_,
                           .memory_owner = pages,
-                          .stop = hole_puncher_.get_stop_token()};
+                          .stop = request_stop_source_.get_token()};
   for (const Buffer& page : *pages) request.spans.push_back(page.get_bytes());
   return request;
 }

@@ -33,6 +33,8 @@ class ScratchSpace {
   using WriteCallback = std::function<void(std::size_t page_count, const std::exception_ptr& error)>;
 
   ScratchSpace(io::DiskSet& disks, std::size_t page_size, WriteCallback on_write_end);
+  // Cancels the pending requests.
+  ~ScratchSpace() { request_stop_source_.request_stop(); }
 
   // Submits one write of the sealed `blocks` to the disk that the disk set chooses. Throws IoError.
   ScratchExtent write(std::vector<Block> blocks, bool is_urgent);
@@ -43,7 +45,7 @@ class ScratchSpace {
   // Returns the block at `index` of `read`, which must have succeeded. Throws CorruptionError.
   Block take_block(const PendingScratchRead& read, std::size_t index) const;
 
-  // Returns the space of `extent` to the file system in the background.
+  // Returns the space of `extent` to the file system in the background. Throws the error of an earlier release.
   void release(const ScratchExtent& extent);
 
   std::uint64_t get_written_page_count() const { return written_page_count_; }
@@ -68,7 +70,8 @@ class ScratchSpace {
   std::atomic<std::uint64_t> written_page_count_ = 0;
   std::vector<std::atomic<std::uint64_t>> stored_page_counts_;
   BlockingQueue<Hole> holes_;
-  // Its stop token also cancels the queued requests on destruction.
+  // Separate from that of hole_puncher_, whose error would otherwise reach the callers as a CancelledError.
+  std::stop_source request_stop_source_;
   ThreadGroup hole_puncher_;
 };
 
