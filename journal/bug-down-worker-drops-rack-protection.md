@@ -95,7 +95,7 @@ each replacement exited with 3.
 
 **Cause.** `had_balanced_racks` was also set if only the workers that accepted data were balanced.
 
-**Fix.** Workers that are down count.
+**Fix.** Workers that are down count. [A later fix](bug-outage-in-a-large-rack-drops-protection.md) limits that to racks of over 75%.
 
 **Still open.** Draining workers do not count, since their return is the growth of a rack that the tests above require to keep
 the protection. Counting them would bring back its silent loss, which is worse than a refusal that names its cause.

@@ -253,6 +253,19 @@ def test_dataset_written_without_a_part_of_a_large_rack_can_be_replaced(start_cl
     assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS))
 
 
+@pytest.mark.parametrize("protection", ["--replicas=2", "--parity"])
+def test_dataset_written_during_an_outage_in_a_large_rack_stays_protected(start_cluster, protection):
+    cluster = start_with_locations(start_cluster, "aabbaaaa")
+    cluster.kill_workers_and_wait(4, 5, 6, 7)
+    cluster.put_bytes("history", RECORDS)
+    assert survives_rack_loss(cluster)
+    cluster.start()
+    cluster.run(*MERGE, protection)
+    assert survives_rack_loss(cluster)
+    cluster.kill_workers_and_wait(0, 1, 4, 5, 6, 7)
+    assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS))
+
+
 @pytest.fixture
 def cluster_with_large_rack(start_cluster):
     """With this much memory, a small job uses only two workers, of different racks."""

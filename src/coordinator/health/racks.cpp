@@ -33,7 +33,13 @@ void record_rack_balance(const WorkerMap& workers, pb::DatasetHeader& header) {
   for (const auto& [name, worker] : workers) {
     if (!worker.is_draining) staying_racks.push_back(worker.rack);
   }
-  if (has_balanced_racks(workers) || can_replicas_cross_racks(staying_racks)) header.set_had_balanced_racks(true);
+  std::vector<std::string_view> writable_racks;
+  for (const WorkerInfo* worker : list_writable_workers(workers)) writable_racks.push_back(worker->rack);
+  if (has_balanced_racks(workers) || can_replicas_cross_racks(staying_racks) ||
+      (can_replicas_cross_racks(writable_racks) &&
+       can_replicas_cross_racks(staying_racks, plan::kMaxKeptRackFraction))) {
+    header.set_had_balanced_racks(true);
+  }
 }
 
 bool can_parity_survive_rack_loss(const WorkerMap& workers, plan::RackPolicy policy) {

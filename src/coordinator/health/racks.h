@@ -16,7 +16,9 @@ bool has_racks(const WorkerMap& workers);
 // Returns whether most workers have a rack, and no rack has over 60% of those. Workers that are down or draining count.
 bool has_balanced_racks(const WorkerMap& workers);
 
-// Sets had_balanced_racks if that holds for all workers, or for those that are not draining. Never clears it.
+// Sets had_balanced_racks if that holds for all workers, or for those that are not draining. Balance among those that
+// accept data suffices if a replacement can keep the protection after the return of those that are down. Never clears
+// the field.
 void record_rack_balance(const WorkerMap& workers, pb::DatasetHeader& header);
 
 // Returns whether parity on the workers that accept data can survive the loss of any rack.
