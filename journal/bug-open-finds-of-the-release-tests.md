@@ -8,5 +8,4 @@ Independent testers, which are models, found these in the last fixes. No fix was
 | One holder with a lost root blocks a missed `unexport --older-than` | `ExportLedger::start_task` chooses the reference workers of all exports by one `retry_count`, which has no limit |
 | A shared root keeps a removed export after its outage, in 3 of 5 runs | Only the last writer of `_SUCCESS` has reported its final ctime |
 | `/dev/fd/N` of a file that was written through that descriptor is refused | Its offset is taken for consumed input |
-| A worker at its thread limit takes 60 s to exit | `~Disk` waits for a queued call that has no thread |
 | A `put --replicas 3` was refused once, at a load average above 100 | Four of six workers had not registered within `failure_timeout` of 3 s after a failover from a paused leader. Why is unknown |

@@ -99,7 +99,7 @@ disk, do not count.
 **Cost.** The dataset is `degraded` until a repair, as if the worker were down. A replacement still fails instead.
 
 **Test.** `PreCommitTest.AcceptsFewerReplicasIfTheOnlyTargetFailsEveryTask`. The tester's sorts succeeded in 12 of 12 runs.
-The worker then stopped responding at the publication, and its process took about 60 s to exit. That delay was not investigated.
+The worker then stopped responding at the publication, and its process took about 60 s to exit. That was [another bug](bug-exit-waits-for-a-call-without-a-thread.md).
 
 **Still open.** With the same limit, `sort --parity` on three workers fails after 24 encodings and about 80 s, with "some units
 have no parity", as it did before these fixes. No fix was tried. The expected failure is

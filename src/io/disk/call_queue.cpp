@@ -152,8 +152,10 @@ void CallQueue::shut_down(Seconds timeout) {
   is_shut_down_ = true;
   call_queued_.notify_all();
   fail_calls(lock, make_shutdown_error(), /*is_redundant_only=*/false);
-  call_finished_.wait_for(lock, timeout,
-                          [&]() REQUIRES(mutex_) { return failure_ || (running_.empty() && queued_.empty()); });
+  // Destructions for which no thread could be started are left to the destructor of queued_.
+  call_finished_.wait_for(lock, timeout, [&]() REQUIRES(mutex_) {
+    return failure_ || thread_count_ == 0 || (running_.empty() && queued_.empty());
+  });
   call_finished_.wait(lock, [&]() REQUIRES(mutex_) { return active_callback_count_ == 0; });
 }
 

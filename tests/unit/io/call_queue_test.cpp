@@ -1,5 +1,7 @@
 #include "io/disk/call_queue.h"
 
+#include <pthread.h>
+
 #include <semaphore>
 
 #include "io/disk/disk_dispatcher.h"
@@ -7,6 +9,31 @@
 
 namespace pipesort::io {
 namespace {
+
+// While it exists, no thread can be created, because the default stack size exceeds the address space.
+class ScopedThreadCreationFailure {
+ public:
+  ScopedThreadCreationFailure() {
+    EXPECT_EQ(::pthread_getattr_default_np(&attributes_), 0);
+    EXPECT_EQ(::pthread_attr_getstacksize(&attributes_, &previous_stack_size_), 0);
+    set_default_stack_size(std::size_t{1} << 60);
+  }
+  ScopedThreadCreationFailure(const ScopedThreadCreationFailure&) = delete;
+  ScopedThreadCreationFailure& operator=(const ScopedThreadCreationFailure&) = delete;
+  ~ScopedThreadCreationFailure() {
+    set_default_stack_size(previous_stack_size_);
+    ::pthread_attr_destroy(&attributes_);
+  }
+
+ private:
+  void set_default_stack_size(std::size_t size) {
+    EXPECT_EQ(::pthread_attr_setstacksize(&attributes_, size), 0);
+    EXPECT_EQ(::pthread_setattr_default_np(&attributes_), 0);
+  }
+
+  pthread_attr_t attributes_{};
+  std::size_t previous_stack_size_ = 0;
+};
 
 class CallQueueTest : public IoTest {
  protected:
@@ -85,6 +112,23 @@ TEST_F(CallQueueTest, AdoptedFileIsClosedByTheQueueEvenAfterAFailure) {
   EXPECT_FALSE(open_file.expired());
   gate->released.release();
   while (!open_file.expired()) std::this_thread::yield();
+}
+
+TEST_F(CallQueueTest, ShutdownDoesNotWaitForADestructionThatHasNoThread) {
+  auto calls = std::make_shared<CallQueue>(1);
+  std::shared_ptr<File> file = File::create_anonymous(directory);
+  const std::weak_ptr<File> open_file = file;
+  {
+    const ScopedThreadCreationFailure failure;
+    calls->adopt_file(std::exchange(file, nullptr));
+    ASSERT_THROW(calls->run({}, [] {}), ResourceLimitError);
+  }
+  constexpr Seconds kTimeout{60};
+  const Stopwatch stopwatch;
+  calls->shut_down(kTimeout);
+  EXPECT_LT(stopwatch.get_seconds(), kTimeout.count());
+  calls.reset();
+  EXPECT_TRUE(open_file.expired());
 }
 
 TEST_F(CallQueueTest, HungRootFailsNeitherADiskNorAnotherRoot) {
