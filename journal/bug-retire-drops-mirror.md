@@ -23,5 +23,18 @@ release to 2, and copies its files once fewer than two of its readers remain.
 **Tests.** `test_retirement_keeps_the_protection_of_a_default_mirrored_import` and
 `test_mirrored_import_survives_a_loss_after_the_retirement_of_both_mirrors` in test_drained_state.py.
 
-**Open regression.** An independent tester, which is a model, showed on data of 0.2.0 that a retirement now leaves a shared import with
-two readers instead of three. No fix was tried, and it has no test. The fix stays, because a mirror with one copy is worse.
+## A shared import of 0.2.0 lost a reader
+
+**Found by.** An independent tester, which is a model. It was a regression of the fix of that residue.
+
+**Symptom.** After `nodes retire`, a shared import of 0.2.0 survived the loss of one worker instead of two.
+
+**Cause.** A file that counted as a mirror got no new reader, and its two remaining ones satisfied the replica count.
+
+**Fix.** A file without a ctime, whose replicas have equal inode numbers, is treated as both. It keeps two copies, and another
+worker becomes its reader if that finds the same file.
+
+**Cost.** For such mirrors, a retirement runs up to eight rounds of confirmations that fail.
+
+**Test.** `ReplicaSpreadTest.DrainingReaderOfASharedFileOfRelease020IsReplaced`. The tester's script, which runs that release,
+passes with the fix.

@@ -9,17 +9,20 @@
 namespace pipesort::coordinator {
 namespace {
 
-// Returns whether all replicas are readers of one imported file. Release 0.2.0 has stored no ctime_ns, and the inode
-// number alone does not tell, because mirrors on other file systems can have the same.
-bool is_shared_file(const pb::DataFile& file) {
+// Returns whether all replicas are imported, and agree in what is known of their identity.
+bool may_be_shared_file(const pb::DataFile& file) {
   return std::ranges::all_of(file.replicas(), [&](const pb::Replica& replica) {
     const pb::ImportedFile& first = file.replicas(0).imported();
-    return replica.imported().has_ctime_ns() && replica.imported().inode() == first.inode() &&
+    return replica.has_imported() && replica.imported().inode() == first.inode() &&
            replica.imported().ctime_ns() == first.ctime_ns();
   });
 }
 
 }  // namespace
+
+bool is_shared_file(const pb::DataFile& file) {
+  return !file.replicas().empty() && file.replicas(0).imported().has_ctime_ns() && may_be_shared_file(file);
+}
 
 bool is_disk_reachable(const WorkerMap& workers, const pb::Replica& replica) {
   const auto holder = workers.find(replica.worker());
@@ -91,7 +94,7 @@ bool lacks_shared_reader(const pb::DataFile& file, const WorkerMap& workers) {
     return workers.contains(replica.worker()) && !workers.at(replica.worker()).is_draining;
   });
   return file.replicas_size() > 1 && staying_count < file.replicas_size() &&
-         std::cmp_less(staying_count, kSharedReaderCount) && is_shared_file(file);
+         std::cmp_less(staying_count, kSharedReaderCount) && may_be_shared_file(file);
 }
 
 bool has_draining_mirror(const pb::Manifest& manifest, const WorkerMap& workers) {

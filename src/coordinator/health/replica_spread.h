@@ -58,7 +58,11 @@ std::optional<int> find_redundant_replica(const pb::DataFile& file, const Worker
 // Any worker can read a shared file. This many are listed, so that reads survive the loss of two.
 inline constexpr std::size_t kSharedReaderCount = 3;
 
-// Returns whether `file` is on shared storage, and draining or removed workers leave it fewer readers than that.
+// Returns whether all replicas are known to be readers of one imported file. Release 0.2.0 has stored no ctime_ns, and
+// the inode number alone does not tell, because mirrors on other file systems can have the same.
+bool is_shared_file(const pb::DataFile& file);
+
+// Returns whether `file` may be on shared storage, and draining or removed workers leave it fewer readers than that.
 bool lacks_shared_reader(const pb::DataFile& file, const WorkerMap& workers);
 
 // The copies of each file that a mirrored import keeps when workers are retired.

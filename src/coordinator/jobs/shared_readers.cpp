@@ -11,8 +11,10 @@ TaskSpecs plan_shared_readers(const pb::Manifest& manifest, const WorkerMap& wor
   const std::vector<const WorkerInfo*> candidates = list_writable_workers(workers);
   TaskSpecs specs;
   for (const pb::DataFile* file : list_files(manifest)) {
-    // Readers of one file are not independent copies, so they must not satisfy a replica count above 1.
-    if (manifest.header().replica_count() > 1 || !lacks_shared_reader(*file, workers)) continue;
+    // Readers of one file are not independent copies, so they must not satisfy a replica count above 1. A file of
+    // release 0.2.0 has that count only because it may be a mirror instead.
+    if ((manifest.header().replica_count() > 1 && is_shared_file(*file)) || !lacks_shared_reader(*file, workers))
+      continue;
     for (std::size_t step = 0; step < candidates.size(); ++step) {
       const WorkerInfo& worker = *candidates[(file->id() + attempt_index + step) % candidates.size()];
       if (std::ranges::count(file->replicas(), worker.name, &pb::Replica::worker) > 0) continue;

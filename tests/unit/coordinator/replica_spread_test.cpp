@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "coordinator/jobs/shared_readers.h"
+
 namespace pipesort::coordinator {
 namespace {
 
@@ -29,6 +31,40 @@ TEST(ReplicaSpreadTest, CtimesDistinguishMirrorsWithEqualInodes) {
 
 TEST(ReplicaSpreadTest, MirrorsOfRelease020WithEqualInodesAreDetected) {
   EXPECT_TRUE(is_drain_of_mirror_detected(/*ctime_step_ns=*/std::nullopt));
+}
+
+// A file has replicas on three of four workers, the first of which drains. Its dataset has replica_count=kMirrorCount.
+TaskSpecs plan_readers_during_drain(const std::optional<pb::ImportedFile>& imported) {
+  pb::Manifest manifest;
+  manifest.mutable_header()->set_replica_count(kMirrorCount);
+  pb::DataFile& file = *manifest.add_partitions()->add_files();
+  WorkerMap workers;
+  for (std::size_t index = 0; index <= kSharedReaderCount; ++index) {
+    const std::string name = "worker-" + std::to_string(index);
+    WorkerInfo& worker = workers[name];
+    worker.name = worker.failure_domain = name;
+    worker.is_live = true;
+    worker.is_draining = index == 0;
+    worker.disks.emplace_back();
+    if (index == kSharedReaderCount) break;
+    pb::Replica& replica = *file.add_replicas();
+    replica.set_worker(name);
+    if (imported) *replica.mutable_imported() = *imported;
+  }
+  return plan_shared_readers(manifest, workers, /*attempt_index=*/0);
+}
+
+TEST(ReplicaSpreadTest, DrainingReaderOfASharedFileOfRelease020IsReplaced) {
+  pb::ImportedFile imported;
+  imported.set_inode(12);
+  EXPECT_TRUE(plan_readers_during_drain(imported).contains("worker-3"));
+}
+
+TEST(ReplicaSpreadTest, ReadersDoNotReplaceRequestedCopies) {
+  pb::ImportedFile imported;
+  imported.set_ctime_ns(1);
+  EXPECT_TRUE(plan_readers_during_drain(imported).empty());
+  EXPECT_TRUE(plan_readers_during_drain(std::nullopt).empty());
 }
 
 }  // namespace
