@@ -12,7 +12,7 @@ file which it has just written would silently load nothing.
 The first fix covered only descriptor 0, as a second such tester found. The rule now holds for every inherited descriptor, such as
 `/dev/fd/3`, and for `--keys-from`, which still reads stdin from its offset.
 
-**Cost.** That program has to rewind the file, or pass its path.
+**Cost.** That program has to rewind the file, or pass its path, unless the descriptor is [write-only](bug-written-descriptor-refused.md).
 
 **Tests.** `test_path_of_stdin_does_not_read_a_consumed_header_again` and
 `test_path_of_any_descriptor_does_not_read_a_consumed_header_again` in test_inherited_input.py.

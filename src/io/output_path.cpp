@@ -63,9 +63,10 @@ void reject_internal_descriptor(const std::filesystem::path& path) {
 void reject_consumed_descriptor(const std::filesystem::path& path) {
   const std::optional<int> descriptor = find_input_descriptor(path);
   const off_t offset = descriptor ? get_file_system().lseek(*descriptor, 0, SEEK_CUR) : 0;
-  if (offset <= 0) return;
+  if (offset <= 0 || (get_file_system().fcntl(*descriptor, F_GETFL, 0) & O_ACCMODE) == O_WRONLY) return;
   throw InvalidInputError(
-      "input {} is at offset={}; pass it on stdin as - to read from there, or the file's path to read all of it",
+      "input {} is at offset={}; pass it on stdin as - to read from there, or rewind it or pass the file's path to "
+      "read all of it",
       path.string(), offset);
 }
 

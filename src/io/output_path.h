@@ -32,8 +32,8 @@ std::optional<int> find_input_descriptor(const std::filesystem::path& path);
 // Throws InvalidInputError if the input `path` names a descriptor that this process has not inherited.
 void reject_internal_descriptor(const std::filesystem::path& path);
 
-// Throws InvalidInputError if the input `path` names an inherited descriptor with a positive offset. Opening it would
-// start at offset 0, and so include what an earlier reader has consumed.
+// Throws InvalidInputError if the input `path` names an inherited, readable descriptor with a positive offset. Opening
+// it would start at offset 0, and so include what an earlier reader has consumed.
 void reject_consumed_descriptor(const std::filesystem::path& path);
 
 // Returns whether `path` is "-", or leads to descriptor 0, as /dev/stdin does. Opening it would lose the file offset.

@@ -57,3 +57,25 @@ def test_path_of_any_descriptor_does_not_read_a_consumed_header_again(cluster, t
     environment = {**os.environ, "PIPESORT_CLUSTER": str(cluster.client_config)}
     result = subprocess.run(["bash", "-c", script, BINARY], cwd=tmp_path, env=environment, capture_output=True)
     assert result.returncode == EXIT_INVALID_INPUT and b"offset=100" in result.stderr
+
+
+@pytest.mark.parametrize("command", ["put", "sort-file"])
+@pytest.mark.parametrize("mode", ["wb", "ab", pytest.param("w+b", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a buffered read of a header leaves the same offset"))])
+def test_file_is_read_whole_through_the_descriptor_that_has_written_it(cluster, tmp_path, command, mode):
+    with (tmp_path / "input").open(mode, buffering=0) as file:
+        (tmp_path / "input").unlink()
+        file.write(RECORDS)
+        path = f"/dev/fd/{file.fileno()}"
+        arguments = ["input", path] if command == "put" else [path, "-"]
+        result = cluster.spawn(command, *arguments, pass_fds=[file.fileno()]).wait()
+    output = cluster.get_bytes("input") if command == "put" else result.stdout
+    assert_same_records(sort_records(output), sort_records(RECORDS))
+
+
+def test_writable_descriptor_is_refused_after_a_buffered_read_of_a_header(cluster, tmp_path):
+    (tmp_path / "input").write_bytes(RECORDS)
+    with (tmp_path / "input").open("r+b") as file:
+        file.read(100)
+        invocation = cluster.spawn("sort-file", f"/dev/fd/{file.fileno()}", "-", pass_fds=[file.fileno()])
+        assert f"offset={len(RECORDS)}" in invocation.wait(expected_exit_code=EXIT_INVALID_INPUT).stderr
