@@ -14,4 +14,5 @@
 
 **Open regression.** An independent tester, which is a model, found that a foreign path beyond `PATH_MAX` now fails the command, and
 that the search took 81 MiB at 1,000 levels and 242 MiB at 1,950. No fix was tried. The fix stays, because a silent omission is worse.
-`test_removal_by_age_ignores_a_foreign_path_beyond_path_max` is an expected failure; the memory has no test.
+`test_removal_by_age_ignores_a_foreign_path_beyond_path_max` and
+`test_removal_by_age_searches_a_deep_tree_within_the_memory_limit` are expected failures.

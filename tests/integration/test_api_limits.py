@@ -3,7 +3,6 @@
 import copy
 import gzip
 import http.client
-import re
 from contextlib import suppress
 from pathlib import Path
 
@@ -115,11 +114,6 @@ def test_every_number_of_an_upload_may_be_extreme(cluster):
     assert_first_term_continues(cluster)
 
 
-def get_peak_rss_bytes(cluster):
-    status = Path(f"/proc/{cluster.get_process('coordinator', 0)['pid']}/status").read_text()
-    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024
-
-
 def test_refused_body_costs_little_memory(cluster):
     api = Api(cluster)
     api.call("POST", "/v1/jobs", {"job_id": "upload", "put": {"name": "output"}})
@@ -136,9 +130,9 @@ def test_refused_body_costs_little_memory(cluster):
             connection.request(method, path, body, {"Authorization": f"Bearer {api.token}", **headers})
             assert connection.getresponse().status in (400, 404)
         connection.close()
-        assert get_peak_rss_bytes(cluster) < initial_bytes + 200 * MIB, (method, path, body[:50])
+        assert cluster.get_peak_rss_bytes("coordinator", 0) < initial_bytes + 200 * MIB, (method, path, body[:50])
 
-    initial_bytes = get_peak_rss_bytes(cluster)
+    initial_bytes = cluster.get_peak_rss_bytes("coordinator", 0)
     assert_refused("POST", "/v1/jobs", fill(b'{"sort":{"key":[', b"{},"))
     assert_refused("POST", "/v1/jobs", fill(b'{"import":{"workers":[', b'"",'))
     assert_refused("POST", commit_path, fill(b'{"files":[', b"{}," * 100 + b'{"id":"1"},'))

@@ -10,6 +10,7 @@ import pytest
 
 from harness.exports import (
     add_shared_export_root,
+    export_one_file,
     find_export_error,
     get_shared_export_root,
     list_export_directories,
@@ -83,6 +84,28 @@ def test_removal_by_age_finds_an_export_at_any_depth(cluster):
     cluster.run("export", "data", directory)
     assert cluster.run_json("unexport", ".", "--older-than", "0s")["export_directories"] == [directory]
     assert not list(cluster.directory.rglob("_SUCCESS"))
+
+
+@pytest.mark.parametrize("directory", [".", "./"])
+def test_removal_by_age_forgets_a_deleted_export(start_cluster, directory):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    holder_index = export_one_file(cluster, "night")
+    for path in list_export_directories(cluster):
+        shutil.rmtree(path)
+    cluster.run("unexport", directory, "--older-than", "0s")
+    cluster.kill_workers_and_wait(holder_index)
+    cluster.run("nodes", "remove", f"worker-{holder_index}")
+
+
+def test_removal_by_age_does_not_forget_an_export_that_only_a_down_worker_has(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    holder_index = export_one_file(cluster, "night")
+    for path in list_export_directories(cluster, node_pattern=f"[!{holder_index}]"):
+        shutil.rmtree(path)
+    cluster.kill_workers_and_wait(holder_index)
+    cluster.run("unexport", ".", "--older-than", "0s")
+    result = cluster.run("nodes", "remove", f"worker-{holder_index}", expected_exit_code=EXIT_REFUSED)
+    assert "holds a part of the exports [night]" in result.stderr
 
 
 def test_foreign_files_are_never_removed(cluster):

@@ -4,7 +4,6 @@ import os
 import re
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 from harness.program import BINARY, EXIT_REFUSED
@@ -27,11 +26,6 @@ def write_files(cluster):
         os.truncate(path, FILE_SIZE)
 
 
-def get_peak_rss_bytes(cluster):
-    status = Path(f"/proc/{cluster.get_process('worker', 0)['pid']}/status").read_text()
-    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024
-
-
 def test_list_of_files_is_paid_for_by_the_buffers(start_cluster):
     cluster = start_cluster(nodes=1, disks=1, memory="80MiB")
     # Makes all pages of the buffers resident.
@@ -42,7 +36,7 @@ def test_list_of_files_is_paid_for_by_the_buffers(start_cluster):
     cluster.run("sort", "input", "output")
     assert cluster.run_json("verify", "input")["checksum"] == cluster.run_json("verify", "output")["checksum"]
     cluster.run("sort", "large", "large", "--replace")
-    assert get_peak_rss_bytes(cluster) <= 80 << 20
+    assert cluster.get_peak_rss_bytes("worker", 0) <= 80 << 20
     assert_same_records(cluster.get_bytes("output"), sort_records(b"".join(CONTENTS)))
 
 
@@ -67,7 +61,7 @@ def test_worker_with_too_little_memory_refuses_the_import_and_the_sort(start_clu
     for arguments in [("import", "again", "--glob", "night"), ("sort", "input", "output")]:
         stderr = cluster.run(*arguments, expected_exit_code=EXIT_REFUSED).stderr
         assert "worker-0" in stderr and "too many files for memory=50331648" in stderr
-    assert get_peak_rss_bytes(cluster) <= 48 << 20
+    assert cluster.get_peak_rss_bytes("worker", 0) <= 48 << 20
 
 
 @pytest.mark.xfail(strict=True, raises=MemoryError, reason="an export needs more memory for each file than an import")

@@ -125,21 +125,17 @@ def test_removal_by_age_ignores_a_foreign_path_beyond_path_max(start_cluster):
     assert result.exit_code == 0
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="the directory '.' selects no recorded export")
-def test_removal_by_age_forgets_a_deleted_export(start_cluster):
-    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
-    cluster.put_bytes("data", RECORDS, "--replicas", 3)
-    cluster.run("export", "data", "night")
-    directories = list_export_directories(cluster)
-    holder = next(path for path in directories if list(path.glob("part-*"))).parents[2].name
-    for directory in directories:
-        shutil.rmtree(directory)
-    cluster.run("unexport", ".", "--older-than", "0s")
-    cluster.kill_workers_and_wait(int(holder.removeprefix("worker-")))
-    result = cluster.run("nodes", "remove", holder, expected_exit_code=None)
-    if "holds a part of the exports" in result.stderr:
-        raise KnownIssueError(result.stderr)
-    assert result.exit_code == 0
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="each level of the search holds its whole path")
+def test_removal_by_age_searches_a_deep_tree_within_the_memory_limit(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1, threads=1, memory="64MiB")
+    root = cluster.list_disks(0)[0] / "export"
+    try:
+        subprocess.run(["mkdir", "-p", root.joinpath(*["d"] * 1500)], check=True)
+        cluster.run("unexport", ".", "--older-than", "0s")
+    finally:
+        subprocess.run(["rm", "-rf", root / "d"], check=True)
+    if (peak_rss_bytes := cluster.get_peak_rss_bytes("worker", 0)) > 64 << 20:
+        raise KnownIssueError(f"peak_rss_bytes={peak_rss_bytes}")
 
 
 @pytest.mark.xfail(strict=False, raises=KnownIssueError, reason="only a succeeded removal outdates an earlier export")

@@ -19,7 +19,8 @@ bool is_selected_by(const pb::ExportRecord& record, const pb::ExportTask& task) 
   if (std::ranges::count(task.inspected_export_ids(), record.export_id()) > 0) return true;
   const std::string directory = normalize_directory(task.directory());
   if (!task.has_max_unix_ms()) return normalize_directory(record.directory()) == directory;
-  return normalize_directory(record.directory()).starts_with(directory) &&
+  // The normal form of the roots themselves has no trailing slash, and is no prefix of any other.
+  return (directory == "." || normalize_directory(record.directory()).starts_with(directory)) &&
          std::cmp_less_equal(record.export_id(), task.max_unix_ms());
 }
 

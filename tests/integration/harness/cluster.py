@@ -224,6 +224,10 @@ class Cluster(ClusterDirectory):
                 count += path.read_text() == name + "\n"
         return count
 
+    def get_peak_rss_bytes(self, role, index):
+        status = Path(f"/proc/{self.get_process(role, index)['pid']}/status").read_text()
+        return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024
+
     def list_scratch_files(self, node_index):
         """Returns paths in /proc for a worker's files that have no name: runs, and replicas that are being written."""
         pattern = re.compile(r"/disk-\d+/#\d+ \(deleted\)$")
