@@ -16,11 +16,12 @@ a second read of the same 100 bytes took 20 s. No fix was tried: a mount lives f
 return. The expected failure is `test_mount_waits_only_once_for_an_unreachable_holder`.
 
 A lookup waits for a silent worker once for each of its key indexes (33 s for three), and a key range with parity waits twice. No fix
-was tried. The expected failure is `test_key_range_waits_only_once_for_a_silent_worker`.
+was tried. The expected failures are `KeySearchTest.SilentWorkerIsAwaitedOnlyOnceForAllOfItsIndexes` and
+`test_key_range_waits_only_once_for_a_silent_worker`.
 
 While one early key is pending, a second broken connection is final however many other keys were searched. Counting the searched keys
 as progress was not tried: a lookup that must fail could then wait for a silent worker many times. The expected failure is
 `test_lookup_with_a_pending_key_outlasts_two_broken_connections`.
 
 **Tests.** `test_lookup_of_many_keys_outlasts_a_rolling_reboot`, `test_lookup_of_many_keys_returns_to_a_worker_after_a_broken_connection` and
-`test_lookup_of_many_keys_waits_only_once_for_a_silent_worker` in test_transfer_retries.py.
+`test_lookup_of_many_keys_waits_only_once_for_a_silent_worker` in test_transfer_retries.py. `KeySearchTest` shows which failures disable an index.

@@ -1,10 +1,14 @@
 #include "client/key_search.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
+#include <thread>
 
 #include "storage/partition/key_index.h"
+#include "storage/piece_read.h"
+#include "util/clock.h"
 #include "util/error.h"
 
 namespace pipesort::client {
@@ -75,6 +79,34 @@ class KeySearchTest : public testing::Test {
     return read_count;
   }
 
+  // Searches the keys of `record_indexes` with one cache, and returns the number of reads of index files. Each of
+  // those first calls `inject_fault` with its ordinal, which starts at 1.
+  int count_index_reads(const std::vector<std::size_t>& record_indexes, const std::function<void(int)>& inject_fault) {
+    int read_count = 0;
+    KeySearch search(manifest, [&](const pb::Partition& partition, std::uint64_t first, std::uint64_t count,
+                                   const std::stop_token&) {
+      if (partition.files(0).id() != 0) inject_fault(++read_count);
+      return files.at(partition.files(0).id()).substr(first * kRecordSize, count * kRecordSize);
+    });
+    for (const std::size_t record_index : record_indexes) {
+      const std::uint64_t key = keys[record_index];
+      const FoundRecords found = search.find_records(KeyRange(manifest.header(), {{format_key(key)}}), 0, {});
+      EXPECT_EQ(found.range.first_record, std::ranges::lower_bound(keys, key) - keys.begin()) << "key=" << key;
+      EXPECT_EQ(found.range.record_count, std::ranges::count(keys, key)) << "key=" << key;
+    }
+    return read_count;
+  }
+
+  // Makes the second read fail, which is that of the first key's leaf.
+  template <typename ErrorType>
+  int count_reads_with_a_failed_leaf(std::chrono::seconds failure_delay) {
+    return count_index_reads({1000, 240'000}, [&](int read_ordinal) {
+      if (read_ordinal != 2) return;
+      std::this_thread::sleep_for(failure_delay);
+      throw ErrorType("the leaf cannot be read");
+    });
+  }
+
   std::vector<std::uint64_t> keys;
   // By ID. File 0 has the records.
   std::map<std::uint64_t, std::string> files;
@@ -98,6 +130,35 @@ TEST_F(KeySearchTest, UnreadableOrMissingIndexIsReplacedByBinarySearch) {
   files.erase(1);
   manifest.mutable_partitions(0)->mutable_key_indexes()->RemoveLast();
   for (std::size_t index = 0; index < keys.size(); index += 997) EXPECT_GT(search_key(keys[index]), 3);
+}
+
+TEST_F(KeySearchTest, BadBlockDoesNotDisableTheRestOfItsIndex) {
+  EXPECT_EQ(count_reads_with_a_failed_leaf<storage::RemoteReplicaError>(std::chrono::seconds(1)), 3);
+}
+
+TEST_F(KeySearchTest, BrokenConnectionDoesNotDisableAnIndex) {
+  // The failure of a search that the machine has delayed for a second rightly counts as a timeout.
+  while (true) {
+    const Clock::time_point start_time = Clock::now();
+    const int read_count = count_reads_with_a_failed_leaf<UnavailableError>(std::chrono::seconds(0));
+    if (read_count == 3) return;
+    ASSERT_GE(Clock::now() - start_time, std::chrono::seconds(1)) << "read_count=" << read_count;
+  }
+}
+
+TEST_F(KeySearchTest, TimeoutDisablesAnIndex) {
+  EXPECT_EQ(count_reads_with_a_failed_leaf<UnavailableError>(std::chrono::seconds(1)), 2);
+}
+
+// An expected failure: a timeout disables only the index that has met it.
+TEST_F(KeySearchTest, SilentWorkerIsAwaitedOnlyOnceForAllOfItsIndexes) {
+  for (pb::KeyIndex& index : *manifest.mutable_partitions(0)->mutable_key_indexes())
+    index.mutable_file()->add_replicas()->set_worker("silent");
+  const int timeout_count = count_index_reads({1000, kRecordCount - 1000}, [](int) {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    throw UnavailableError("the worker is silent");
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 1), "timeout_count");
 }
 
 TEST_F(KeySearchTest, IndexOfOtherRecordsIsReportedAsCorruption) {
