@@ -81,14 +81,13 @@ These were also found by reading the code, and then reproduced. In each, the ret
 
 | Case | State | Test in test_export_restores.py |
 | --- | --- | --- |
-| `_SUCCESS` had a second hard link, as in a snapshot by `cp -al`, which turned the comparison of its ctime off | Fixed: only beside a backup or staging directory of pipesort. A link to an original now leaves it until the next `unexport` | `test_restore_in_place_survives_a_removal_if_the_marker_has_a_second_link` |
+| `_SUCCESS` had a second hard link, as in a snapshot by `cp -al`, which turned the comparison of its ctime off | Fixed: [only the link of a backup](bug-restore-beside-staging-directory.md) does. A link to an original now leaves it until the next `unexport` | `test_restore_in_place_survives_a_removal_if_the_marker_has_a_second_link` |
 | The fourth failed inspection of a reference worker counted as "not restored" | Fixed for a worker that has completed its removal: the ledger retries, and the part stays meanwhile | `test_removal_waits_for_a_reference_worker_with_an_unusable_root[False]` |
 | The same, if the reference worker's own cleanup is pending | Open. One failed disk keeps that cleanup pending and fails each inspection, so a wait would stop the removal from all other roots for good. Tried and undone: with unlimited retries, a healthy worker's removal did not begin within 60 s in `test_restored_export_stays_although_three_workers_had_an_unusable_root[4]` and `test_restore_on_a_worker_that_is_no_reference_survives_a_cancelled_removal`. A failed disk and a root that hides a restore give the same report | The case `True`, an expected failure |
-| The restore skipped the returning worker's equal files, and reached only a worker that is not asked | Open. Asking every holder needs up to 400 tasks for each returning worker, and would wait for any that is down, which ends deferred removal while one machine is dead. No complete fix exists without that wait, since only that holder shows the restore. Asking all live holders would narrow the case, and was not tried | `test_restore_on_one_of_two_reference_workers_keeps_the_missed_part[1]`, an expected failure |
-| The worker's clock was set back before a restore in place, which so got an earlier ctime than the export | Open, not tried. No upper limit separates the two, since `cp -a` changes only the ctime, and here lowers it. It needs the exact ctime of each directory, which is rejected above for the catalog, and would otherwise be a new file on each worker. The test shifts the clocks with libfaketime | `test_restore_in_place_survives_a_removal_after_the_worker_clock_is_set_back`, an expected failure |
+| The restore skipped the returning worker's equal files, and reached only a worker that is not asked | Narrowed: [all live reference workers](bug-lost-root-blocks-deferred-removal.md) are asked, which are three holders. Open for any further holder: asking all needs up to 400 tasks for each returning worker. No complete fix exists without a wait for each holder that is down, which ends deferred removal while one machine is dead | `test_restore_on_one_other_holder_keeps_the_missed_part`, whose case `3` is an expected failure |
+| The worker's clock was set back before a restore in place, which so got an earlier ctime than the limit | Narrowed: a worker keeps a marker whose ctime precedes its birth time, and any marker while its clock is behind the limit. Open if the restore is dated between the marker's birth and the worker's last export, and the clock has passed the limit at its return. Those times equal the ones after a reported rollback, so it needs the exact ctime of each directory, which is rejected above for the catalog, and would otherwise be a new file on each worker. The test shifts the clocks with libfaketime | `test_restore_in_place_survives_a_removal_after_the_worker_clock_is_set_back`, whose case `True` is an expected failure, and `DeferredRemovalTest` |
 
-Both tests of the fixes failed without them. By reading only, a restore in place also goes unnoticed on a worker that has crashed
-within a replacement's backup, between its link to `_SUCCESS` and the removal of that file.
+The integration tests of the fixes failed without them.
 
 ## A rollback that raised the limit, and leftovers
 
@@ -116,8 +115,8 @@ its pending cleanups. `unexport` of a copy, or of an export of 0.4.1, needs all 
 keeps an original until the next `unexport` if its `_SUCCESS` had a `chmod` after the worker's last export, or if the
 catalog lacks the report of that export or of a rollback. The last two were reproduced, and have the expected failures
 `test_returning_worker_removes_an_export_after_a_catalog_restore` and `..._after_a_rollback_without_a_report`. No fix was tried,
-since any would delete by a ctime that nobody has confirmed. The ctime is not used while `_SUCCESS` may have a second link
-in a replacement's backup. A deferred removal takes one more task, or up to nine if no reference worker has completed its
+since any would delete by a ctime that nobody has confirmed. A worker whose clock is behind its last export keeps
+its parts too. A deferred removal takes about three more tasks, or up to nine if no reference worker has completed its
 own, and waits while the workers that it may inspect are down.
 
 ## Open: the holder of an export of 0.4.1

@@ -44,7 +44,7 @@ def check_restored_part(cluster, worker_index, directory):
         raise RestoredPartDeletedError(directory)
 
 
-def check_restore_in_place_survives_removal(cluster, directory):
+def remove_and_restore_in_place(cluster, directory):
     """Worker 1 is down, and `directory` has its part of the export `night`."""
     backup = shutil.copytree(directory, cluster.directory / "backup")
     cluster.run("unexport", "night", "--job-id", "removal")
@@ -52,6 +52,10 @@ def check_restore_in_place_survives_removal(cluster, directory):
     ctime_ns = time.time_ns() + 1_000_000
     while (directory / "_SUCCESS").stat().st_ctime_ns <= ctime_ns:
         shutil.copytree(backup, directory, dirs_exist_ok=True)
+
+
+def check_restore_in_place_survives_removal(cluster, directory):
+    remove_and_restore_in_place(cluster, directory)
     cluster.start()
     check_restored_part(cluster, 1, directory)
 
@@ -150,7 +154,14 @@ def test_returning_worker_removes_an_export_after_its_own_rollback(start_cluster
     with kill_worker_during_replacement(cluster) as image:
         cluster.run("cancel", "job")
         image.thaw()
-        check_missed_removal(cluster, 0, cluster.list_disks(0)[0] / "export/night")
+        try:
+            check_missed_removal(cluster, 0, cluster.list_disks(0)[0] / "export/night")
+        except LeftoverPartError:
+            wait_until(lambda: not list_export_directories(cluster, node_pattern="[12]"), "the other parts are gone")
+            cluster.run("unexport", "night")
+            raise
+        finally:
+            wait_until(lambda: not list_export_directories(cluster), "the export is gone")
 
 
 @pytest.mark.xfail(strict=False, raises=LeftoverPartError, reason="a rollback changes the ctime, as a restore does")
@@ -236,10 +247,14 @@ def remove_and_restore_part(cluster, worker_index, directory, **wait_options):
     shutil.copytree(backup, directory)
 
 
-def test_restore_in_place_survives_a_removal_if_the_marker_has_a_second_link(start_cluster):
+@pytest.mark.parametrize("has_staging_directory", [False, True])
+def test_restore_in_place_survives_a_removal_if_the_marker_has_a_second_link(start_cluster, has_staging_directory):
     cluster, directories = start_with_export(start_cluster, 2)
     cluster.kill_workers_and_wait(1)
     os.link(directories[1] / "_SUCCESS", cluster.directory / "link")
+    if has_staging_directory:
+        # A worker that dies during a replacement leaves one. The cleanup of a real job would race with the removal.
+        (directories[1] / f".attempt-{1:016x}-{1:016x}").mkdir()
     check_restore_in_place_survives_removal(cluster, directories[1])
 
 
@@ -270,26 +285,55 @@ def test_removal_waits_for_a_reference_worker_with_an_unusable_root(start_cluste
     check_restored_part(cluster, 1, directories[1])
 
 
-@pytest.mark.parametrize("restored_index", [0, pytest.param(1, marks=pytest.mark.xfail(
-    strict=True, raises=RestoredPartDeletedError, reason="the first reference worker answers for all"))])
-def test_restore_on_one_of_two_reference_workers_keeps_the_missed_part(start_cluster, restored_index):
-    cluster, directories = start_with_export(start_cluster, 3)
-    cluster.kill_workers_and_wait(2)
+@pytest.mark.parametrize("restored_index", [0, 1, 2, pytest.param(3, marks=pytest.mark.xfail(
+    strict=True, raises=RestoredPartDeletedError, reason="only the first three holders are asked"))])
+def test_restore_on_one_other_holder_keeps_the_missed_part(start_cluster, restored_index):
+    cluster, directories = start_with_export(start_cluster, 5)
+    cluster.kill_workers_and_wait(4)
     remove_and_restore_part(cluster, restored_index, directories[restored_index])
     cluster.start()
-    check_restored_part(cluster, 2, directories[2])
+    check_restored_part(cluster, 4, directories[4])
 
 
-@pytest.mark.xfail(strict=True, raises=RestoredPartDeletedError, reason="the restore's ctime precedes the export's")
-def test_restore_in_place_survives_a_removal_after_the_worker_clock_is_set_back(start_cluster, monkeypatch):
-    """The clocks of the leader and of worker 1 are a day ahead, the latter only until that worker stops."""
+def test_missed_removal_asks_the_other_holders_of_each_export_if_one_has_lost_its_root(start_cluster):
+    """Worker 1 is the second holder of `monday`, and the first of `tuesday`."""
+    cluster = start_cluster(nodes=4, disks=1, failure_timeout="3s")
+    roots = [cluster.directory / f"root-{index}" for index in range(4)]
+    restart_with_roots(cluster, lambda index: [roots[index]])
+    cluster.put_bytes("data", RECORDS, "--replicas", 4)
+    for name, down_index in [("monday", 2), ("tuesday", 0)]:
+        cluster.kill_workers_and_wait(down_index)
+        cluster.run("export", "data", name)
+        cluster.start()
+    cluster.kill_workers_and_wait(3)
+    cluster.run("unexport", ".", "--older-than", "0s")
+    assert sorted(os.listdir(roots[3])) == ["monday", "tuesday"]
+    roots[1].rename(cluster.directory / "hidden")
+    cluster.start()
+    wait_until(lambda: not os.listdir(roots[3]), "worker 3 has removed its parts")
+
+
+@pytest.mark.parametrize("has_clock_caught_up", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=RestoredPartDeletedError, reason="the restore's ctime lies between the birth and the limit"))])
+def test_restore_in_place_survives_a_removal_after_the_worker_clock_is_set_back(
+        start_cluster, monkeypatch, has_clock_caught_up):
+    """The clocks of the leader and of worker 1 are a day ahead, the latter only until that worker stops.
+
+    The offset does not reach the birth time of _SUCCESS, which so looks a day older than the worker's last export.
+    """
     cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
     cluster.put_bytes("data", RECORDS)
     cluster.kill_workers_and_wait(1)
     restart_with_clock_offset(cluster, monkeypatch, "+1d", ("worker", 1))
     cluster.run("export", "data", "night")
     cluster.kill_workers_and_wait(1)
-    check_restore_in_place_survives_removal(cluster, cluster.list_disks(1)[0] / "export/night")
+    directory = cluster.list_disks(1)[0] / "export/night"
+    remove_and_restore_in_place(cluster, directory)
+    if has_clock_caught_up:
+        restart_with_clock_offset(cluster, monkeypatch, "+1d", ("worker", 1))
+    else:
+        cluster.start()
+    check_restored_part(cluster, 1, directory)
 
 
 def check_missed_removal(cluster, worker_index, directory):
@@ -342,6 +386,29 @@ def test_returning_worker_clears_a_root_that_it_shares_with_a_dead_worker(start_
     cluster.run("unexport", "night")
     cluster.start_process("worker", 1)
     wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker 1 is up")
+    wait_for_removal(shared_root / "night")
+
+
+@pytest.mark.xfail(strict=False, raises=LeftoverPartError, reason="only the last writer reports the final ctime")
+def test_shared_root_is_cleared_after_its_outage(start_cluster):
+    """Worker 2 has further roots, so it usually writes the shared _SUCCESS last."""
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    shared_root, *local_roots = [cluster.directory / f"root-{index}" for index in range(7)]
+    roots_by_worker = [local_roots[:1], local_roots[1:2], local_roots[2:]]
+    restart_with_roots(cluster, lambda index: [*roots_by_worker[index], shared_root])
+    cluster.put_bytes("data", make_records(90_000))
+    cluster.run("export", "data", "night")
+    offline_root = shared_root.rename(cluster.directory / "offline")
+    cluster.run("unexport", "night", expected_exit_code=EXIT_FAILED)
+    # Its cleanup must run last. With all workers up, that order is a matter of chance.
+    cluster.kill_workers_and_wait(2)
+    offline_root.rename(shared_root)
+    wait_until(
+        lambda: not (shared_root / "night").exists()
+        or any("export_kept" in path.read_text(errors="replace") for path in cluster.list_logs()),
+        "a cleanup has run",
+    )
+    cluster.start()
     wait_for_removal(shared_root / "night")
 
 

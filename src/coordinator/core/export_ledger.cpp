@@ -309,19 +309,25 @@ void ExportLedger::start_task(std::uint64_t attempt, const std::string& worker) 
   if (awaits_rollback) return;
   // A restore that skips equal files, as rsync does, leaves no trace on `worker`, so reference workers are asked first.
   const auto is_inspected = [&](const std::string& name) { return progress.inspected_workers.contains(name); };
+  const auto has_failed = [&](const std::string& name) { return progress.failed_workers.contains(name); };
+  const auto is_pending = [&](const std::string& name) { return cleanup.workers.contains(name); };
   std::string reference_worker;
   for (const auto& [export_id, workers] : cleanup.record.reference_workers()) {
     std::vector<std::string> names = list_reference_workers(cleanup, workers);
-    // One that has run its cleanup answers for all.
-    const auto is_pending = [&](const std::string& name) { return cleanup.workers.contains(name); };
+    if (names.empty()) continue;
     const bool needs_all = std::ranges::any_of(names, is_pending);
-    const bool has_answer = std::erase_if(names, is_inspected) > 0;
-    if (names.empty() || (has_answer && !needs_all)) continue;
-    std::erase_if(names, [&](const std::string& name) { return !membership_.get_workers().at(name).is_live; });
-    if (names.empty() && has_answer) continue;
+    std::erase_if(names, [&](const std::string& name) {
+      return !is_inspected(name) && !membership_.get_workers().at(name).is_live;
+    });
     // The answers so far will be outdated when one of them returns.
-    if (names.empty()) return progress.inspected_workers.clear();
-    reference_worker = names[progress.retry_count % names.size()];
+    if (names.empty()) {
+      progress.failed_workers.clear();
+      return progress.inspected_workers.clear();
+    }
+    // Only a holder that has run its cleanup can answer in place of one whose inspection has failed.
+    if (needs_all ? std::ranges::any_of(names, has_failed) : std::ranges::all_of(names, has_failed))
+      return schedule_retry(progress);
+    if (const auto next = std::ranges::find_if_not(names, is_inspected); next != names.end()) reference_worker = *next;
   }
   if (reference_worker.empty()) return start_cleanup(attempt, worker);
   pb::ExportTask inspection = cleanup.record.task();
@@ -363,8 +369,9 @@ void ExportLedger::handle_reference_report(std::uint64_t attempt, const std::str
   progress.task_id.reset();
   tasks_.release_task(report.task_id());
   // A root that has been unusable since the job keeps its worker's cleanup pending, and must not delay others for good.
-  const bool may_retry = !has_pending_cleanup || progress.retry_count < kMaxReferenceWorkerCount;
+  const bool may_retry = has_pending_cleanup && progress.retry_count < kMaxReferenceWorkerCount;
   if (!is_live || (may_retry_help(report) && may_retry)) return schedule_retry(progress);
+  if (may_retry_help(report) && !has_pending_cleanup) progress.failed_workers.insert(reference_worker);
   start_task(attempt, worker);
 }
 

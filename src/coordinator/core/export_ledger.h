@@ -89,6 +89,8 @@ class ExportLedger {
     // The reference workers that have answered in this try, and the exports that they have.
     std::set<std::string> inspected_workers;
     std::set<std::uint64_t> restored_export_ids;
+    // The members of `inspected_workers` that have run their own cleanup, and could not search all of their roots.
+    std::set<std::string> failed_workers;
   };
 
   struct Cleanup {

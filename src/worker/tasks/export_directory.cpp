@@ -366,7 +366,7 @@ std::vector<std::string> ExportDirectory::list_backup_names() const {
 }
 
 void ExportDirectory::create_backup() const {
-  const std::string backup_name = fmt::format("{}{}", kBackupPrefix, format_id(task_->marker().attempt()));
+  const std::string backup_name = make_backup_name(task_->marker().attempt());
   const fs::path staged_path = staging_path_ / backup_name;
   try {
     io::make_directory(staged_path);

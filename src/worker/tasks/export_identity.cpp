@@ -9,6 +9,7 @@
 #include "io/io_error.h"
 #include "io/paths.h"
 #include "storage/files/export_file_name.h"
+#include "util/clock.h"
 #include "util/fingerprint.h"
 #include "worker/tasks/export_marker.h"
 
@@ -18,13 +19,14 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint64_t kNanosecondsPerSecond = 1'000'000'000;
+// link() sets the ctime of the file and the mtime of the directory, in an order that depends on the file system.
+constexpr std::uint64_t kMaxLinkDurationNs = 100'000'000;
 
 struct EntryIdentity {
   std::uint64_t fingerprint = 0;
   std::uint64_t birth_time_ns = 0;
   std::uint64_t mtime_ns = 0;
   std::uint64_t ctime_ns = 0;
-  std::uint32_t link_count = 0;
 };
 
 std::uint64_t convert_to_nanoseconds(const statx_timestamp& time) {
@@ -42,8 +44,22 @@ std::optional<EntryIdentity> read_entry_identity(const fs::path& path) {
   const std::uint64_t birth_time_ns =
       (status.stx_mask & STATX_BTIME) != 0 ? convert_to_nanoseconds(status.stx_btime) : 0;
   return EntryIdentity{compute_fingerprint(fmt::format("{} {}", status.stx_ino, birth_time_ns)), birth_time_ns,
-                       convert_to_nanoseconds(status.stx_mtime), convert_to_nanoseconds(status.stx_ctime),
-                       status.stx_nlink};
+                       convert_to_nanoseconds(status.stx_mtime), convert_to_nanoseconds(status.stx_ctime)};
+}
+
+// Returns whether the last change of `marker` was its link from the backup of an interrupted replacement. That link is
+// the last entry of the backup, which may still be in its staging directory.
+bool has_ctime_of_backup(const fs::path& directory, const EntryIdentity& marker) {
+  return std::ranges::any_of(io::list_names(directory), [&](const std::string& name) {
+    const std::optional<std::uint64_t> staging_attempt = parse_staging_name(name);
+    if ((!staging_attempt && !parse_backup_name(name)) || io::get_entry_type(directory / name) != S_IFDIR) return false;
+    const fs::path backup_path =
+        staging_attempt ? directory / name / make_backup_name(*staging_attempt) : directory / name;
+    const std::optional<EntryIdentity> link = read_entry_identity(backup_path / kCompleteMarkerName);
+    const std::optional<EntryIdentity> backup = read_entry_identity(backup_path);
+    return link && backup && link->fingerprint == marker.fingerprint &&
+           marker.ctime_ns <= backup->mtime_ns + kMaxLinkDurationNs;
+  });
 }
 
 }  // namespace
@@ -93,12 +109,10 @@ std::optional<std::int64_t> find_marker_ctime_ms(const fs::path& directory) {
 
 bool may_be_restored_since(const fs::path& directory, std::int64_t unix_ms) {
   const std::optional<EntryIdentity> marker = read_entry_identity(directory / kCompleteMarkerName);
-  if (!marker || std::cmp_less_equal(marker->ctime_ns / 1'000'000, unix_ms)) return false;
-  // The backup of an interrupted replacement has a second link, whose creation has changed the ctime.
-  const auto may_hold_backup = [](const std::string& name) {
-    return parse_backup_name(name) || parse_staging_name(name);
-  };
-  return marker->link_count == 1 || std::ranges::none_of(io::list_names(directory), may_hold_backup);
+  if (!marker) return false;
+  // After a backward step of the clock, a restore can get an earlier ctime than `unix_ms`.
+  if (marker->ctime_ns < marker->birth_time_ns || get_unix_ms() < unix_ms) return true;
+  return std::cmp_greater(marker->ctime_ns / 1'000'000, unix_ms) && !has_ctime_of_backup(directory, *marker);
 }
 
 bool is_proven_copy(const fs::path& directory, const pb::ExportMarker& marker) {

@@ -8,6 +8,7 @@
 #include "util/fingerprint.h"
 #include "util/hex.h"
 #include "util/json.h"
+#include "util/random_id.h"
 
 namespace pipesort::worker {
 namespace {
@@ -24,6 +25,8 @@ std::optional<std::uint64_t> parse_attempt(std::string_view prefix, std::string_
 
 std::optional<std::uint64_t> parse_staging_name(std::string_view name) { return parse_attempt(kStagingPrefix, name); }
 std::optional<std::uint64_t> parse_backup_name(std::string_view name) { return parse_attempt(kBackupPrefix, name); }
+
+std::string make_backup_name(std::uint64_t attempt) { return fmt::format("{}{}", kBackupPrefix, format_id(attempt)); }
 
 std::optional<pb::ExportMarker> read_marker(const std::filesystem::path& path) {
   if (const mode_t type = io::get_entry_type(path); type != 0 && type != S_IFREG) return pb::ExportMarker();

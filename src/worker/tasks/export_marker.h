@@ -19,6 +19,8 @@ inline constexpr std::string_view kBackupPrefix = ".replaced-";
 std::optional<std::uint64_t> parse_staging_name(std::string_view name);
 std::optional<std::uint64_t> parse_backup_name(std::string_view name);
 
+std::string make_backup_name(std::uint64_t attempt);
+
 // Returns nothing for a missing marker. That of another program has no fields. The lists of names are sorted.
 std::optional<pb::ExportMarker> read_marker(const std::filesystem::path& path);
 

@@ -12,6 +12,7 @@
 #include "storage/files/export_file_name.h"
 #include "temporary_directory.h"
 #include "util/json.h"
+#include "worker/tasks/export_identity.h"
 #include "worker/tasks/export_search.h"
 
 namespace pipesort::worker {
@@ -399,20 +400,80 @@ TEST_F(ExportReplacementTest, CleanupKeepsAnExportWhoseMarkerHasChangedSinceItsJ
   tasks_.back().set_max_marker_ctime_ms(0);
   removal.remove();
   expect_export(1, "old");
-  tasks_.back().set_max_marker_ctime_ms(INT64_MAX);
+  tasks_.back().set_max_marker_ctime_ms(find_marker_ctime_ms(directory_).value_or(0));
   removal.remove();
   EXPECT_TRUE(read_directory().empty());
 }
 
-TEST_F(ExportReplacementTest, LinkOfAnInterruptedBackupDoesNotCountAsARestore) {
-  const ExportDirectory replacement = make_replacement(2, pb::ExportTask::prepare);
-  replacement.claim();
-  fs::create_hard_link(directory_ / "_SUCCESS", replacement.get_staging_path() / "link");
-  const ExportDirectory removal = make_replacement(4, pb::ExportTask::remove);
-  tasks_.back().add_inspected_export_ids(1);
-  tasks_.back().set_max_marker_ctime_ms(0);
-  removal.remove();
-  EXPECT_TRUE(read_directory().empty());
+class DeferredRemovalTest : public ExportReplacementTest {
+ protected:
+  // Interrupts a replacement whose backup has a link to _SUCCESS, and returns the path of that backup.
+  fs::path interrupt_replacement(bool is_backup_published) {
+    const ExportDirectory replacement = make_replacement(2, pb::ExportTask::prepare);
+    replacement.claim();
+    const RenameHook hook(is_backup_published ? 1 : 0, [] { throw IoError("interrupted"); });
+    EXPECT_THROW(replacement.retire(), IoError);
+    EXPECT_EQ(fs::hard_link_count(directory_ / "_SUCCESS"), 2);
+    return (is_backup_published ? directory_ : replacement.get_staging_path()) / ".replaced-0000000000000002";
+  }
+
+  void run_removal(std::int64_t max_marker_ctime_ms) {
+    const ExportDirectory removal = make_replacement(4, pb::ExportTask::remove);
+    tasks_.back().add_inspected_export_ids(1);
+    tasks_.back().set_max_marker_ctime_ms(max_marker_ctime_ms);
+    removal.remove();
+  }
+};
+
+TEST_F(DeferredRemovalTest, LinkOfAnInterruptedBackupDoesNotCountAsARestore) {
+  for (const bool is_backup_published : {false, true}) {
+    reset_directory();
+    interrupt_replacement(is_backup_published);
+    run_removal(/*max_marker_ctime_ms=*/0);
+    EXPECT_TRUE(read_directory().empty()) << is_backup_published;
+  }
+}
+
+TEST_F(DeferredRemovalTest, ChangeOfTheMarkerAfterAnInterruptedBackupCountsAsARestore) {
+  for (const bool is_backup_published : {false, true}) {
+    reset_directory();
+    const fs::path backup_path = interrupt_replacement(is_backup_published);
+    fs::last_write_time(backup_path, fs::last_write_time(backup_path) - std::chrono::seconds(1));
+    run_removal(/*max_marker_ctime_ms=*/0);
+    EXPECT_THAT(read_directory(), testing::IsSupersetOf({Key(std::string("_SUCCESS")), Key(file_name_)}));
+  }
+}
+
+TEST_F(DeferredRemovalTest, BackupOfAnotherMarkerDoesNotHideARestore) {
+  const fs::path backup_path = interrupt_replacement(/*is_backup_published=*/false);
+  fs::rename(backup_path / "_SUCCESS", root_ / "link");
+  fs::copy_file(root_ / "link", backup_path / "_SUCCESS");
+  run_removal(/*max_marker_ctime_ms=*/0);
+  expect_export(1, "old");
+}
+
+// Reports birth times in the year 2242, as if the clock had been set back since.
+class FutureBirthFileSystem : public io::FileSystem {
+ public:
+  int statx(const Path& path, unsigned mask, struct statx& status) override {
+    const int result = FileSystem::statx(path, mask, status);
+    status.stx_mask |= STATX_BTIME;
+    status.stx_btime.tv_sec = std::int64_t{1} << 33;
+    return result;
+  }
+};
+
+TEST_F(DeferredRemovalTest, CtimeBeforeTheBirthOfTheMarkerCountsAsARestore) {
+  FutureBirthFileSystem file_system;
+  const io::ScopedFileSystem scope(file_system);
+  reset_directory();
+  run_removal(find_marker_ctime_ms(directory_).value_or(0));
+  expect_export(1, "old");
+}
+
+TEST_F(DeferredRemovalTest, LimitInTheFutureProvesNothing) {
+  run_removal(/*max_marker_ctime_ms=*/INT64_MAX);
+  expect_export(1, "old");
 }
 
 TEST_F(ExportReplacementTest, MarkerOfAnUnsuccessfulAttemptDoesNotCountAsARestore) {
