@@ -210,3 +210,12 @@ The test lowered the disks' rate in the middle of the first pass, which left it 
 Delaying each `cluster throttle` by 0.4 or 1 s did not reproduce that in 12 runs, because the first slow worker paces the others. Delaying all of them by 5 s failed 4 of 4 runs.
 The test now lowers the rate before it submits the sort, and has the same fault and assertions. It passed 16 of 16 runs, and 4 of 4 with the fault delayed by 5 s.
 A second reading found it as strict. Without the fault, all four cases fail as they should.
+
+## 0.5.0: tests under perturbed timing
+
+One test that failed by chance cost a whole CI run, so the tests that are new since 0.4.1 were read, and run with temporary perturbations:
+delays of up to 2 s before each command, polling without a pause, delays of up to 0.1 s in the servers' system calls and thread starts, and late heartbeats.
+
+| Symptom | Cause | Evidence | Fix |
+| --- | --- | --- | --- |
+| `test_staged_files_do_not_return_after_a_power_loss` found no staged file | `wait_for_tasks`, which about 50 tests use, waited for a task's log line and then for the absence of a thread named `task`. The worker logs before that thread exists | With delayed thread starts, it returned early in 9 of 25 exports | It also waits until no thread of the worker is runnable: 0 of 25 |

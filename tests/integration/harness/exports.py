@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 from contextlib import suppress
 from pathlib import Path
@@ -109,7 +110,17 @@ def make_exports_importable(cluster):
 def wait_for_tasks(cluster, node_index, job_id, earlier_task_count=0):
     """Waits until the worker has started more than `earlier_task_count` tasks of the job, and runs none."""
     wait_until(lambda: count_started_tasks(cluster, node_index, job_id) > earlier_task_count, "the task starts")
-    wait_until(lambda: not cluster.count_threads("worker", node_index, "task"), "the task has ended")
+    # One listing misses a thread that is created while the listing is read.
+    wait_until(lambda: not any(may_run_task(cluster, node_index) for _ in range(2)), "the task has ended")
+
+
+def may_run_task(cluster, node_index):
+    """A task is logged before its thread exists and has its name. Until then, that thread or its creator runs."""
+    for path in Path(f"/proc/{cluster.get_process('worker', node_index)['pid']}/task").glob("*/status"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            if re.search(r"(?m)^(Name:\ttask$|State:\tR)", path.read_text()):
+                return True
+    return False
 
 
 def count_started_tasks(cluster, node_index, job_id):
