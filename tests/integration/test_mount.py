@@ -119,6 +119,19 @@ def test_open_directory_keeps_its_generation(cluster, mount):
     os.close(unpinned_directory)
 
 
+@pytest.mark.parametrize("root", [".", ".local"])
+def test_rewound_root_lists_the_current_datasets(cluster, mount, root):
+    directory = os.open(mount / root, os.O_RDONLY)
+    try:
+        assert os.listdir(directory) == []
+        cluster.run("generate", "data", "--records", 1)
+        assert os.listdir(directory) == ["data"]
+        cluster.run("rm", "data")
+        assert os.listdir(directory) == []
+    finally:
+        os.close(directory)
+
+
 def test_long_listing_resolves_the_name_once(cluster, mount):
     cluster.put_bytes("input", RECORDS)
     cluster.run("sort", "input", "output")

@@ -267,11 +267,27 @@ DatasetTree::Handle DatasetTree::get_handle(std::uint64_t handle) {
   return handles_.at(handle);
 }
 
+bool DatasetTree::has_outdated_entries(std::uint64_t handle) {
+  const Handle directory = get_handle(handle);
+  // The kernel does not report a rewinddir(), which may also precede the first listing.
+  return get_generation_index(directory.inode) == 0 &&
+         (directory.has_been_listed || directory.age.get_seconds() > kMaxDatasetListAgeSeconds);
+}
+
+void DatasetTree::refresh_entries(std::uint64_t handle) {
+  auto entries = std::make_shared<const std::vector<TreeEntry>>(list_directory(get_handle(handle).inode));
+  const MutexLock lock(mutex_);
+  Handle& directory = handles_.at(handle);
+  directory.entries = std::move(entries);
+  directory.age.restart();
+}
+
 std::shared_ptr<const std::vector<TreeEntry>> DatasetTree::list_entries(std::uint64_t handle, std::size_t entry_index,
                                                                         pid_t thread_id) {
   std::string start_ticks = read_start_ticks(thread_id);
   const MutexLock lock(mutex_);
   Handle& directory = handles_.at(handle);
+  directory.has_been_listed = true;
   directory.listing_thread_start_ticks = std::move(start_ticks);
   directory.listing_thread_id = entry_index < directory.entries->size() ? thread_id : 0;
   return directory.entries;

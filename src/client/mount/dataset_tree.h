@@ -55,7 +55,10 @@ class DatasetTree {
   // Returns a handle that keeps the generation readable until close_handle().
   OpenedEntry open_handle(Inode inode, const std::string& local_user);
   void close_handle(std::uint64_t handle);
-  // Returns what the directory held when it was opened. The thread has consumed `entry_index` entries.
+  // Returns whether a listing from the start needs refresh_entries() first. That of one generation never does.
+  bool has_outdated_entries(std::uint64_t handle);
+  void refresh_entries(std::uint64_t handle);
+  // Returns what the directory held when it was opened or refreshed. The thread has consumed `entry_index` entries.
   std::shared_ptr<const std::vector<TreeEntry>> list_entries(std::uint64_t handle, std::size_t entry_index,
                                                              pid_t thread_id);
   // Does not block.
@@ -84,10 +87,12 @@ class DatasetTree {
     std::string local_user;
     std::shared_ptr<PinnedDataset> pin;
     std::shared_ptr<const std::vector<TreeEntry>> entries;
+    bool has_been_listed = false;
     // The thread that has begun to read the entries, and has not seen their end. Otherwise zero.
     pid_t listing_thread_id = 0;
     // It tells that thread from a later one with the same ID. Empty if /proc hides the thread.
     std::string listing_thread_start_ticks;
+    // Of `entries`.
     Stopwatch age;
   };
 

@@ -151,21 +151,31 @@ void handle_read(fuse_req_t request, fuse_ino_t /*inode*/, std::size_t size, off
   });
 }
 
+void send_entries(const Call& call, std::uint64_t handle, std::size_t size, off_t offset) {
+  const auto entries = call.state.tree.list_entries(handle, offset, call.caller.pid);
+  std::vector<char> buffer(size);
+  call.send_reply([&](fuse_req_t unanswered_request) {
+    std::size_t used_size = 0;
+    for (off_t index = offset; index < std::ssize(*entries); ++index) {
+      const TreeEntry& entry = (*entries)[index];
+      const struct stat attributes = make_attributes(call.state.options, entry);
+      const std::size_t entry_size = fuse_add_direntry(unanswered_request, buffer.data() + used_size, size - used_size,
+                                                       entry.name.c_str(), &attributes, index + 1);
+      if (entry_size > size - used_size) break;
+      used_size += entry_size;
+    }
+    return fuse_reply_buf(unanswered_request, buffer.data(), used_size);
+  });
+}
+
 void handle_readdir(fuse_req_t request, fuse_ino_t /*inode*/, std::size_t size, off_t offset, fuse_file_info* file) {
-  serve_call(Call(request), [&](const Call& call) {
-    const auto entries = call.state.tree.list_entries(file->fh, offset, call.caller.pid);
-    std::vector<char> buffer(size);
-    call.send_reply([&](fuse_req_t unanswered_request) {
-      std::size_t used_size = 0;
-      for (off_t index = offset; index < std::ssize(*entries); ++index) {
-        const TreeEntry& entry = (*entries)[index];
-        const struct stat attributes = make_attributes(call.state.options, entry);
-        const std::size_t entry_size = fuse_add_direntry(unanswered_request, buffer.data() + used_size,
-                                                         size - used_size, entry.name.c_str(), &attributes, index + 1);
-        if (entry_size > size - used_size) break;
-        used_size += entry_size;
-      }
-      return fuse_reply_buf(unanswered_request, buffer.data(), used_size);
+  const std::uint64_t handle = file->fh;
+  serve_call(Call(request), [&](const Call& received_call) {
+    if (offset > 0 || !received_call.state.tree.has_outdated_entries(handle))
+      return send_entries(received_call, handle, size, offset);
+    post_call(received_call, [=](const Call& call) {
+      call.state.tree.refresh_entries(handle);
+      send_entries(call, handle, size, offset);
     });
   });
 }
