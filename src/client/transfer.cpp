@@ -40,8 +40,9 @@ void run_with_keep_alive(const StoppableFunction& work, Seconds interval, const 
                          const std::stop_token& stop) {
   std::stop_source work_finished;
   ThreadGroup threads(stop);
-  const std::stop_callback on_stop(threads.get_stop_token(), [&] { work_finished.request_stop(); });
-  threads.spawn("keep-alive", [&](const std::stop_token& /*group_stop*/) {
+  threads.spawn("keep-alive", [&](const std::stop_token& group_stop) {
+    // It must outlast a failure of the next spawn(), after which the group's destructor stops this thread.
+    const std::stop_callback on_stop(group_stop, [&] { work_finished.request_stop(); });
     try {
       while (sleep_unless_stopped(interval, work_finished.get_token())) keep_alive(work_finished.get_token());
     } catch (const Error&) {

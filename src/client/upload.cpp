@@ -370,6 +370,21 @@ pb::PutCommitRequest summarize_inputs(const UploadListing& listing, const storag
   return make_commit_request(tally);
 }
 
+// Updates `job`, and returns whether this call has cancelled it. A job that another client has submitted or completed
+// continues. The upload's own error matters more than a failure to cancel, after which the job ends by its timeout.
+bool try_cancel_own_job(ApiClient& api, const pb::JobRequest& request, pb::JobStatus& job) {
+  try {
+    job = api.get_job(job.job_id());
+    if (is_job_finished(job) || !is_submitted_with(job, request) || job.is_upload_complete()) return false;
+    job = api.cancel_job(job.job_id());
+  } catch (const Error& error) {
+    // The token has been revoked, which is also why the upload has failed.
+    if (error.get_code() == ErrorCode::kRefused) throw;
+    spdlog::warn("put_not_cancelled job_id={} error={}", quote_log_value(job.job_id()), quote_log_value(error.what()));
+  }
+  return job.state() == pb::JobStatus::cancelled;
+}
+
 // Returns an earlier job's success only if it has uploaded the same records.
 pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const UploadListing& listing,
                          const storage::InputExpectation& expectation, const std::stop_token& stop) {
@@ -383,6 +398,13 @@ pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const UploadLis
         summarize_inputs(listing, expectation, request.put().record_size(), status, stop);
     request.mutable_put()->set_source_fingerprint(summary.source_fingerprint());
     status = api.submit_job(request, stop);
+    if (!is_job_finished(status) && !get_total_size(listing.inputs)) {
+      try_cancel_own_job(api, request, status);
+      throw Error(ErrorCode::kFailed,
+                  "job {} has started again while its records were compared with the stream, which cannot be read "
+                  "twice; repeat the command with --retry-failed",
+                  status.job_id());
+    }
     // A request that was sent again gets its own job without a check, although another client has completed it.
     const bool is_unchecked = status.state() == pb::JobStatus::succeeded && is_submitted_with(status, request);
     return is_unchecked ? api.commit_put(status.job_id(), summary, stop) : status;
@@ -404,21 +426,6 @@ void add_source_paths(const std::vector<std::string>& paths, pb::PutRequest& req
   }
   if (total_size > kMaxTotalSize)
     request.add_source_paths(fmt::format("path_count={} crc32={:08x}", paths.size(), crc));
-}
-
-// Updates `job`, and returns whether this call has cancelled it. A job that another client has submitted or completed
-// continues. The upload's own error matters more than a failure to cancel, after which the job ends by its timeout.
-bool try_cancel_own_job(ApiClient& api, const pb::JobRequest& request, pb::JobStatus& job) {
-  try {
-    job = api.get_job(job.job_id());
-    if (is_job_finished(job) || !is_submitted_with(job, request) || job.is_upload_complete()) return false;
-    job = api.cancel_job(job.job_id());
-  } catch (const Error& error) {
-    // The token has been revoked, which is also why the upload has failed.
-    if (error.get_code() == ErrorCode::kRefused) throw;
-    spdlog::warn("put_not_cancelled job_id={} error={}", quote_log_value(job.job_id()), quote_log_value(error.what()));
-  }
-  return job.state() == pb::JobStatus::cancelled;
 }
 
 }  // namespace
@@ -467,7 +474,7 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
   std::optional<pb::PutCommitRequest> commit;
   try {
     if (!status.is_upload_complete()) commit = upload_records();
-  } catch (const Error&) {
+  } catch (const std::exception&) {
     if (try_cancel_own_job(api, request, status)) throw;
     // The workers cancel the writes of a job that has ended, so the job's own error is the cause.
     if (status.has_error()) return status;

@@ -5,7 +5,7 @@ import pytest
 from harness.busy_queue import end_blocking_job, start_blocking_job, start_idle_cluster
 from harness.clients import NamedClient
 from harness.exports import list_export_directories, read_export
-from harness.program import EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
+from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.puts import start_stream_put
 from harness.records import assert_same_records, make_records, sort_records
 
@@ -200,3 +200,23 @@ def test_job_id_of_the_maximum_size_can_be_retried(start_cluster):
         assert cluster.run_json("sort", "data", "out", "--job-id", f"{job_id}.2", *options)["job_id"] == f"{job_id}.2"
     assert_same_records(cluster.get_bytes("out"), sort_records(BASE))
     cluster.run("sort", "data", "other", "--job-id", "j" * 201, expected_exit_code=EXIT_INVALID_INPUT)
+
+
+@pytest.mark.parametrize("has_file", [True, False])
+def test_repeated_put_does_not_upload_a_stream_that_it_has_compared(start_cluster, tmp_path, has_file):
+    cluster = start_cluster_with_short_history(start_cluster)
+    stream_records = make_records(30_000, seed=2)
+    (tmp_path / "base").write_bytes(BASE)
+    inputs = [tmp_path / "base", "-"] if has_file else ["-", "--allow-empty"]
+    arguments = ["put", "raw", *inputs, "--replace", "--job-id", "load"]
+    cluster.run(*arguments, stdin_bytes=stream_records)
+    expected_records = cluster.get_bytes("raw")
+    repetition = cluster.spawn(*arguments)
+    # This exceeds the capacity of the pipe, so the comparison has begun when the job is forgotten.
+    repetition.process.stdin.write(stream_records[:-100])
+    run_unrelated_job(cluster)
+    repetition.wait(stdin_bytes=stream_records[-100:], expected_exit_code=EXIT_FAILED)
+    assert "--retry-failed" in repetition.stderr
+    assert_same_records(cluster.get_bytes("raw"), expected_records)
+    cluster.run(*arguments, "--retry-failed", stdin_bytes=stream_records)
+    assert_same_records(cluster.get_bytes("raw"), expected_records)

@@ -1,0 +1,33 @@
+"""Clients that reach their limit of threads."""
+
+import os
+import subprocess
+
+import pytest
+
+from harness.program import BINARY, COMMAND_TIMEOUT_SECONDS, EXIT_FAILED
+from harness.records import make_records
+
+RECORDS = make_records(1000)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="runs the client as another user")
+def test_put_that_cannot_start_its_transfer_ends_and_cancels_its_job(start_cluster):
+    """The two threads of the transfer are the first that the client creates after its submission."""
+    cluster = start_cluster(nodes=1, disks=1)
+    (cluster.directory / "input.dat").write_bytes(RECORDS)
+    # RLIMIT_NPROC does not apply to root, and counts all threads of a user.
+    user_id = 64000 + os.getpid() % 1000
+    for path in [cluster.directory, cluster.client_config, *(cluster.directory / "credentials").glob("**/*"),
+                 cluster.directory / "credentials", cluster.directory / "input.dat"]:
+        os.chown(path, user_id, user_id)
+    for thread_limit in range(1, 200):
+        name = f"put-{thread_limit}"
+        command = ["setpriv", f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups", "prlimit",
+                   f"--nproc={thread_limit}", BINARY, "put", name, "input.dat", "--job-id", name, "--cluster", "."]
+        result = subprocess.run(command, cwd=cluster.directory, capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS)
+        assert result.returncode == EXIT_FAILED, result.stderr
+        states = [job["state"] for job in cluster.run_json("jobs")["jobs"] if job["kind"] == "put"]
+        if len(states) == 2:
+            break
+    assert states == ["cancelled"] * 2
