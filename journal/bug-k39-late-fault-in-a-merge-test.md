@@ -16,7 +16,16 @@ With random delays of up to 1.5 s, all 30 runs of the four slow cases passed, af
 
 **Cost.** A late fault costs the test about 8 s.
 
-**Open: a fault that comes early.** The case `failed-parity` failed once in a whole run, at a load average above 100, with the
-event `finished_ranges_lost`. With the fault 0.03 to 0.3 s after the start of the merge, 1 of 34 runs had that event too, and all 34
-had the right output. The likely cause is that more than half of the little merged output lay on the failed disk. The sort then
-repeats that partition, as docs/fault-tolerance.md says and 0.4.1 does, while the test assumes that it is always kept. The test is unchanged.
+## A fault that comes early
+
+**Symptom.** The case `failed-parity` failed once in a whole run, with the event `finished_ranges_lost`. With the fault 0.03 to 0.3 s
+after the start of the merge, 1 of 34 runs had that event too. The output was always right.
+
+**Cause.** The test was wrong. A partition of which more than half would have to be rebuilt is sorted again, as
+docs/fault-tolerance.md says. Stripes go to the disk with the least work, so one of three disks had up to 69% of the first 6 MB. A faulty
+disk that is faster than the others gets most stripes, and gave the event in 3 of 3 runs. The slow cases with parity had the same defect, since the files of
+a stalled disk are rebuilt too.
+
+**Fix.** With parity, the test waits for 50,000 merged records, and injects the fault into the disk that has the least of that worker's
+output. The cases with a failed or hung disk now also start over if less than 5 MB of runs are unread; they had about 1.5 s for their fault.
+The assertions are unchanged.

@@ -275,7 +275,6 @@ def test_merge_on_nearly_full_disks_survives_a_loss(mount_small_disk, start_clus
         mount_small_disk(disk, 10**9)
         cluster.configure("worker", index, disks=[str(disk)], import_roots=[], export_roots=[])
         cluster.kill("worker", index)
-        (disk / "emulation.toml").write_text('bytes_per_second = 2e7\n')
     cluster.start()
     cluster.run("generate", "history", "--records", 4_000_000, "--parity")
     cluster.run("generate", "tonight", "--records", 40_000, "--parity", "--seed", 1)
@@ -287,11 +286,15 @@ def test_merge_on_nearly_full_disks_survives_a_loss(mount_small_disk, start_clus
         resize_disk(disk, shutil.disk_usage(disk).used + int(1.05 * reserved_bytes))
     if merged_fraction == 0:
         cluster.pause("worker", 3)
+    else:
+        # The merge then takes 12 s.
+        cluster.throttle_workers("10MB/s")
     cluster.run(*arguments, "--job-id", JOB_ID, "--detach")
     if merged_fraction > 0:
         # A sorted input is scanned while it is merged.
         wait_for_passes(cluster, JOB_ID, 2 * merged_fraction)
     cluster.kill("worker", 3)
+    cluster.throttle_workers("1GB/s")
     status = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)
     assert status["recovery_round_count"] == int(merged_fraction > 0) and "task_failed" not in status["counters"]
     cluster.run("verify", "output", "--input", "history", "--input", "tonight")

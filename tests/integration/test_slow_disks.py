@@ -159,6 +159,8 @@ def test_worker_whose_runs_are_on_a_bad_disk_gives_up_only_its_range(start_clust
     cluster.throttle_workers("8MB/s")
     submit_sort(cluster)
     wait_for_passes(cluster, JOB_ID, SECOND_PASS)
+    # Until its own merge has begun, a failed disk with runs fails the worker's task.
+    cluster.wait_for_status(JOB_ID, lambda status: status["nodes"][FAULTY_INDEX]["output_record_count"], "it merges")
     if fault == "slow":
         cluster.throttle(FAULTY_INDEX, 0, "100kB/s")
     else:
