@@ -27,8 +27,11 @@ void DatasetCommands::submit_command(const pb::DatasetCommand& command) {
     // The thread of a failed disk may hang in an attempt to attach it. Its inventory is sent when it returns.
     const bool is_awaited = store_.get_disks().get_disk(index).is_usable();
     if (is_awaited) ++pending->awaited_count;
-    post_to_disk(index, [this, pending, index, is_awaited](const std::stop_token& stop) {
+    const bool is_discard = command.action() == pb::DatasetCommand::discard && command.disk_index() == index;
+    if (is_discard) store_.get_directory(index).add_pending_discard(command, pending->arrival_time);
+    post_to_disk(index, [this, pending, index, is_awaited, is_discard](const std::stop_token& stop) {
       const bool has_succeeded = !stop.stop_requested() && apply_to_disk(*pending, index, stop);
+      if (is_discard) store_.get_directory(index).remove_pending_discard(pending->message, pending->arrival_time);
       if (is_awaited) finish_part(*pending, has_succeeded);
     });
   }

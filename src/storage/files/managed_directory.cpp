@@ -235,7 +235,9 @@ bool ManagedDirectory::is_deleted(std::uint64_t dataset_id) const {
 
 bool ManagedDirectory::contains_file(std::uint64_t dataset_id, std::uint64_t file_id) const {
   const MutexLock lock(mutex_);
-  return has_file(dataset_id, file_id);
+  if (!has_file(dataset_id, file_id)) return false;
+  const auto discard = discard_times_.find(file_id);
+  return discard == discard_times_.end() || datasets_.at(dataset_id).commit_times.at(file_id) > discard->second;
 }
 
 std::optional<Clock::time_point> ManagedDirectory::find_commit_time(std::uint64_t dataset_id,
@@ -390,6 +392,19 @@ void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<
   directory_lock.unlock();
   disk_.sync(marker, stop);
   disk_.sync(directory_file, stop);
+}
+
+void ManagedDirectory::add_pending_discard(const pb::DatasetCommand& command, Clock::time_point decision_time) {
+  const MutexLock lock(mutex_);
+  for (const std::uint64_t file_id : command.file_ids()) discard_times_[file_id] = decision_time;
+}
+
+void ManagedDirectory::remove_pending_discard(const pb::DatasetCommand& command, Clock::time_point decision_time) {
+  const MutexLock lock(mutex_);
+  for (const std::uint64_t file_id : command.file_ids()) {
+    const auto discard = discard_times_.find(file_id);
+    if (discard != discard_times_.end() && discard->second == decision_time) discard_times_.erase(discard);
+  }
 }
 
 void ManagedDirectory::discard_files(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,

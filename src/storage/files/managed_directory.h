@@ -45,7 +45,7 @@ class ManagedDirectory {
   bool is_deleted(std::uint64_t dataset_id) const;
   void forget_deletions();
 
-  // Returns whether the disk has the complete file, damaged or not.
+  // Returns whether the disk has the complete file, damaged or not, and no pending discard will delete it.
   bool contains_file(std::uint64_t dataset_id, std::uint64_t file_id) const;
 
   // Identifies the current copy of a file, which a repair can replace. Returns nothing unless the disk has the file.
@@ -73,6 +73,11 @@ class ManagedDirectory {
   // `file_ids`, and writes the marker. Blocks.
   void publish_dataset(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
                        Clock::time_point decision_time, const std::stop_token& stop);
+
+  // Between these calls, the files that `command` discards cannot be opened, so that no later leader confirms one and
+  // deletes its other copies. They stay in list_datasets(). Neither call blocks.
+  void add_pending_discard(const pb::DatasetCommand& command, Clock::time_point decision_time);
+  void remove_pending_discard(const pb::DatasetCommand& command, Clock::time_point decision_time);
 
   // Deletes those of `file_ids` that have not been written since `decision_time`. Blocks.
   void discard_files(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
@@ -125,6 +130,8 @@ class ManagedDirectory {
   std::multiset<std::uint64_t> syncing_file_ids_ GUARDED_BY(directory_mutex_);
   std::set<std::uint64_t> deleted_dataset_ids_ GUARDED_BY(mutex_);
   std::set<std::uint64_t> changed_dataset_ids_ GUARDED_BY(mutex_);
+  // By file ID: the decision_time of its latest pending discard.
+  std::map<std::uint64_t, Clock::time_point> discard_times_ GUARDED_BY(mutex_);
   DamageLog damage_log_;
   // The files for which a call of store_damage() is queued.
   std::set<std::uint64_t> unstored_damage_file_ids_ GUARDED_BY(mutex_);
