@@ -13,14 +13,35 @@ of their previous catalog, so that a mistyped `catalog_prefix` does not lock the
 **Cost.** A new cluster on the disks of an old one needs new tokens after its first start.
 
 **Open.** Until that worker registers, or if the first one has new disks, nothing tells the catalog from that of a new cluster, whose tokens are valid.
-A second start under the same mistyped prefix accepts the tokens that were created and revoked since the first, because that catalog
-revokes all tokens only once. An independent tester of the store, which is a model, removed an export that way. No fix was tried.
 
 **Failed attempt.** Adopting the reported workers, as after a restore, made the `import` fail as it should. But a cluster that is deliberately begun again on fewer machines then lists
 the others as down, and `test_backup_of_a_new_catalog_adopts_no_worker_of_the_previous_one` failed. The two cases have the same messages, so the omission stays open.
 
-**Tests.** test_lost_catalog.py, with three expected failures.
+**Tests.** test_lost_catalog.py, with two expected failures.
 
 **Open regression.** An independent tester of the fix, which is a model, found that `commit_new_workers` also takes a catalog for new
 after `nodes remove` of every worker. A first worker with another cluster's `leader.json` then revokes all tokens. No fix was tried.
 The fix stays, because a revived token is worse. `test_token_survives_the_replacement_of_the_only_worker` is an expected failure.
+
+## A second start under the same wrong prefix
+
+**Found by.** An independent tester of the store, which is a model.
+
+**Symptom.** A token that had been created and revoked since the first such start removed an export.
+
+**Cause.** A new catalog revokes all tokens only once, and never learned of the later revocations in the right one.
+
+**Fix.** Workers keep the latest revocation of each name in `leader.json`, and report it in each registration. The leader adds
+those that its catalog lacks. A worker ignores the ones that were stored under another cluster's token, so a foreign disk revokes
+nothing.
+
+Revoking all tokens whenever the workers return from another catalog was rejected. The right catalog sees the same return after
+the mistake has been corrected, and its tokens must stay valid.
+
+**Cost.** New fields in `leader.json` and in the registration, with one entry for each revoked name. The restore of an earlier backup
+no longer undoes a revocation that a wrong clock has dated in the future; use another name then.
+
+**Open.** As in a new catalog, the token works until a worker that knows its revocation has registered. Nothing else can tell.
+
+**Tests.** Both cases of `test_second_start_under_a_mistyped_prefix_revives_no_token`, and
+`test_revocation_on_a_disk_of_another_cluster_revokes_no_token`.

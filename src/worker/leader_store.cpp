@@ -7,6 +7,7 @@
 #include "util/clock.h"
 #include "util/crc32.h"
 #include "util/error.h"
+#include "util/fingerprint.h"
 #include "util/json.h"
 #include "util/logging.h"
 
@@ -37,7 +38,9 @@ void write_leader(const fs::path& path, const pb::StoredLeader& leader, std::fut
 
 }  // namespace
 
-LeaderStore::LeaderStore(DirectoryLister list_directories) : list_directories_(std::move(list_directories)) {
+LeaderStore::LeaderStore(DirectoryLister list_directories, std::string_view cluster_token)
+    : list_directories_(std::move(list_directories)),
+      credentials_id_(compute_fingerprint(net::compute_hmac_sha256(cluster_token, "stored revocations"))) {
   for (const fs::path& directory : list_directories_()) {
     const fs::path path = directory / kFileName;
     if (!io::is_accessible(path)) continue;
@@ -52,6 +55,10 @@ LeaderStore::LeaderStore(DirectoryLister list_directories) : list_directories_(s
       // A disk that has been away may have an outdated list. The longer one omits fewer workers.
       if (leader.worker_names().names_size() > worker_names_.names_size()) worker_names_ = leader.worker_names();
       merge_stored_leader(leader);
+      for (const pb::StoredRevocation& revocation : leader.revocations()) {
+        if (leader.credentials_id() == credentials_id_)
+          merge_revocation(revocation.name(), revocation.revoked_unix_ms());
+      }
       for (const pb::StoredLeader& other : leader.other_leaders()) {
         merge_stored_leader(other);
         if (!other.successor_prefix().empty())
@@ -83,6 +90,12 @@ void LeaderStore::start_write(const fs::path& directory, std::uint64_t catalog_i
   for (const auto& [other_id, other] : leaders_) {
     if (other_id != catalog_id) *leader.add_other_leaders() = other;
   }
+  if (!revocations_.empty()) leader.set_credentials_id(credentials_id_);
+  for (const auto& [name, revoked_unix_ms] : revocations_) {
+    pb::StoredRevocation& revocation = *leader.add_revocations();
+    revocation.set_name(name);
+    revocation.set_revoked_unix_ms(revoked_unix_ms);
+  }
   leader.set_crc32(compute_leader_crc32(leader));
   std::future<void>& write = writes_[directory];
   write = std::async(std::launch::async, write_leader, directory / kFileName, std::move(leader), std::move(write));
@@ -99,8 +112,27 @@ void LeaderStore::set_worker_names(pb::WorkerNames names) {
       names.add_membership_ids(worker_names_.membership_ids(index));
     }
   }
-  if (std::exchange(worker_names_, names).SerializeAsString() == names.SerializeAsString()) return;
+  if (std::exchange(worker_names_, names).SerializeAsString() != names.SerializeAsString()) mark_directories_outdated();
+}
+
+void LeaderStore::mark_directories_outdated() {
   for (fs::path& directory : list_directories_()) outdated_directories_.insert(std::move(directory));
+}
+
+bool LeaderStore::merge_revocation(const std::string& name, std::int64_t revoked_unix_ms) {
+  std::int64_t& known_unix_ms = revocations_[name];
+  if (revoked_unix_ms <= known_unix_ms) return false;
+  known_unix_ms = revoked_unix_ms;
+  return true;
+}
+
+void LeaderStore::add_revocations(const pb::Revocations& revocations) {
+  bool has_changed = false;
+  for (const auto& [name, revoked_unix_ms] : revocations.revoked_unix_ms()) {
+    // A catalog revokes all names only because it lacks the revocations of another.
+    if (name != net::kAllClientNames) has_changed |= merge_revocation(name, revoked_unix_ms);
+  }
+  if (has_changed) mark_directories_outdated();
 }
 
 void LeaderStore::record_restore(std::uint64_t catalog_id, const std::string& catalog_prefix,

@@ -8,6 +8,8 @@
 #include <set>
 #include <vector>
 
+#include "net/security/client_identity.h"
+#include "proto/access.pb.h"
 #include "proto/storage.pb.h"
 
 namespace pipesort::worker {
@@ -19,7 +21,8 @@ class LeaderStore {
   using DirectoryLister = std::function<std::vector<std::filesystem::path>()>;
 
   // `list_directories` returns the directories of the disks that are usable at that time. Ignores unreadable files.
-  explicit LeaderStore(DirectoryLister list_directories);
+  // Also ignores the revocations that were stored under another `cluster_token`.
+  explicit LeaderStore(DirectoryLister list_directories, std::string_view cluster_token = "");
 
   // By catalog ID.
   const std::map<std::uint64_t, pb::StoredLeader>& get_leaders() const { return leaders_; }
@@ -37,13 +40,23 @@ class LeaderStore {
   // The next calls of accept_leader() store them in the background.
   void set_worker_names(pb::WorkerNames names);
 
+  const net::RevocationTimes& get_revocations() const { return revocations_; }
+  // Adds those of single names, which hold in every catalog. The next calls of accept_leader() store them in the
+  // background.
+  void add_revocations(const pb::Revocations& revocations);
+
  private:
+  // Returns whether it is later than the known one.
+  bool merge_revocation(const std::string& name, std::int64_t revoked_unix_ms);
+  void mark_directories_outdated();
   void merge_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version);
   void merge_stored_leader(const pb::StoredLeader& stored);
   void start_write(const std::filesystem::path& directory, std::uint64_t catalog_id);
 
   const DirectoryLister list_directories_;
+  const std::uint64_t credentials_id_;
   std::map<std::uint64_t, pb::StoredLeader> leaders_;
+  net::RevocationTimes revocations_;
   pb::WorkerNames worker_names_;
   // No write of the current state has started there.
   std::set<std::filesystem::path> outdated_directories_;

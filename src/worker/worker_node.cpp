@@ -47,7 +47,8 @@ WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop
       round_service_(transport_),
       hardware_(config_, disks_, *arena_, stop),
       root_mounts_(disks_, list_roots(config_)),
-      leaders_([this] { return list_usable_directories(disks_); }),
+      leaders_([this] { return list_usable_directories(disks_); },
+               net::load_credentials(config_.credentials_directory).token),
       link_(transport_, config_.coordinators, leaders_, *this),
       tasks_(
           std::move(factory), [this] { return measure_usage(disks_, transport_); },

@@ -1,6 +1,7 @@
 """An empty catalog takes the place of a lost one, or a worker's record of its catalog is corrupt."""
 
 import json
+import shutil
 
 import pytest
 from harness.api import Api, configure_coordinator
@@ -21,6 +22,13 @@ def restart_under_prefix(cluster, prefix):
 
 def wait_for_worker(cluster, name):
     wait_until(lambda: cluster.list_nodes().get(name, {}).get("state") == "up", f"{name} is up")
+
+
+def restart_worker(cluster):
+    """Worker 0 has been killed."""
+    cluster.start()
+    pid = cluster.get_process("worker", 0)["pid"]
+    wait_until(lambda: int(cluster.list_nodes()["worker-0"].get("process_id", 0)) == pid, "the worker has registered")
 
 
 def get_listing_status(cluster, token):
@@ -70,18 +78,44 @@ def test_workers_return_from_a_mistyped_prefix(start_cluster):
     assert get_listing_status(cluster, token) == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a catalog revokes all tokens only at its first worker")
-def test_second_start_under_a_mistyped_prefix_revives_no_token(start_cluster):
+def wait_for_stored_revocation(cluster, name):
+    path = cluster.list_disks(0)[0] / "leader.json"
+    wait_until(lambda: f'"{name}"' in path.read_text(), "the revocation is stored")
+    return path
+
+
+@pytest.mark.parametrize("is_worker_restarted", [False, True], ids=["running", "restarted"])
+def test_second_start_under_a_mistyped_prefix_revives_no_token(start_cluster, is_worker_restarted):
     cluster = start_cluster(nodes=1, disks=1)
     for prefix in ("/current/", "/mistyped/", "/current/"):
         restart_under_prefix(cluster, prefix)
         wait_for_worker(cluster, "worker-0")
     token = NamedClient(cluster, "writer", "former").token
+    valid_token = NamedClient(cluster, "reader", "analyst").token
     wait_until(lambda: get_listing_status(cluster, token) == 200, "the token is valid")
     Api(cluster).call("POST", "/v1/clients/former/revoke")
+    wait_for_stored_revocation(cluster, "former")
+    if is_worker_restarted:
+        cluster.kill("worker", 0)
     restart_under_prefix(cluster, "/mistyped/")
+    cluster.start()
     wait_for_worker(cluster, "worker-0")
     assert get_listing_status(cluster, token) == 401
+    restart_under_prefix(cluster, "/current/")
+    wait_for_worker(cluster, "worker-0")
+    assert get_listing_status(cluster, token) == 401
+    assert get_listing_status(cluster, valid_token) == 200
+
+
+def test_revocation_on_a_disk_of_another_cluster_revokes_no_token(start_cluster):
+    cluster, other_cluster = (start_cluster(nodes=1, disks=1) for _ in range(2))
+    token = NamedClient(cluster, "reader", "analyst").token
+    Api(other_cluster).call("POST", "/v1/clients/analyst/revoke")
+    path = wait_for_stored_revocation(other_cluster, "analyst")
+    cluster.kill("worker", 0)
+    shutil.copy(path, cluster.list_disks(0)[0])
+    restart_worker(cluster)
+    assert get_listing_status(cluster, token) == 200
 
 
 def test_corrupt_leader_file_revokes_no_token(start_cluster):
@@ -92,7 +126,5 @@ def test_corrupt_leader_file_revokes_no_token(start_cluster):
     path = cluster.list_disks(0)[0] / "leader.json"
     leader = json.loads(path.read_text())
     path.write_text(json.dumps(leader | {"leader_revision": leader["leader_revision"] + 1000}))
-    cluster.start()
-    pid = cluster.get_process("worker", 0)["pid"]
-    wait_until(lambda: int(cluster.list_nodes()["worker-0"].get("process_id", 0)) == pid, "the worker has registered")
+    restart_worker(cluster)
     assert get_listing_status(cluster, token) == 200

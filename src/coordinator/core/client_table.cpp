@@ -89,13 +89,36 @@ void ClientTable::stage_catalog_loss() {
 }
 
 pb::ClientStatus ClientTable::stage_revocation_until(const std::string& name, std::int64_t unix_ms) {
+  const pb::ClientStatus& status = clients_[name];
+  stage_revoked_time(name, std::max({unix_ms, status.created_unix_ms(), status.revoked_unix_ms()}));
+  stage_announcement();
+  return status;
+}
+
+bool ClientTable::stage_reported_revocations(const pb::Revocations& revocations) {
+  const auto get_revoked_unix_ms = [this](const std::string& name) -> std::int64_t {
+    return clients_.contains(name) ? clients_.at(name).revoked_unix_ms() : 0;
+  };
+  bool has_changed = false;
+  for (const auto& [name, unix_ms] : revocations.revoked_unix_ms()) {
+    if (unix_ms <= std::max(get_revoked_unix_ms(name), get_revoked_unix_ms(net::kAllClientNames))) continue;
+    stage_revoked_time(name, unix_ms);
+    has_changed = true;
+  }
+  if (has_changed) stage_announcement();
+  return has_changed;
+}
+
+void ClientTable::stage_revoked_time(const std::string& name, std::int64_t unix_ms) {
   pb::ClientStatus& status = clients_[name];
   status.set_name(name);
-  status.set_revoked_unix_ms(std::max({unix_ms, status.created_unix_ms(), status.revoked_unix_ms()}));
+  status.set_revoked_unix_ms(unix_ms);
   term_.catalog.put(make_catalog_key(kClientPrefix, name), status);
+}
+
+void ClientTable::stage_announcement() {
   membership_.stage_catalog_version();
   term_.catalog.run_after_commit([this] { membership_.set_revocations(encode_revocations(list_revocations())); });
-  return status;
 }
 
 pb::ClientList ClientTable::list_clients() const {

@@ -21,6 +21,10 @@ class ClientTable {
   // For a new catalog whose workers have had another one, with revocations that it lacks. Revokes all tokens.
   void stage_catalog_loss();
 
+  // Adds the revocations that a worker has learned from other catalogs, such as the right one after a start under a
+  // wrong catalog_prefix. Returns whether this catalog lacked any.
+  bool stage_reported_revocations(const pb::Revocations& revocations);
+
   bool is_catalog_restored() const;
   // Whether the catalog was restored or follows a lost one. Both leave a revocation of all names.
   bool has_previous_catalog() const { return clients_.contains(net::kAllClientNames); }
@@ -29,6 +33,8 @@ class ClientTable {
  private:
   void check_creation_time(const net::ClientIdentity& client);
   pb::ClientStatus stage_revocation_until(const std::string& name, std::int64_t unix_ms);
+  void stage_revoked_time(const std::string& name, std::int64_t unix_ms);
+  void stage_announcement();
   net::RevocationTimes list_revocations() const;
 
   TermState& term_;

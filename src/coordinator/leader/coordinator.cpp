@@ -198,6 +198,8 @@ void Coordinator::handle_worker_message(ConnectionId connection, const pb::Worke
   apply_worker_message(state_->cluster, connection, message);
   if (message.has_registration() && state_->cluster.membership.find_worker(connection) != nullptr) {
     state_->commit_new_workers(message.registration(), worker_count);
+    if (state_->cluster.clients.stage_reported_revocations(message.registration().revocations()))
+      state_->term.catalog.commit();
   }
   state_->end_input();
   if (was_awaiting_workers && !state_->cluster.membership.is_awaiting_workers()) handle_tick();
