@@ -1,6 +1,7 @@
 #include "client/leader_connection.h"
 
 #include <httplib.h>
+#include <sys/socket.h>
 
 #include "net/security/tls_context.h"
 #include "net/transport/host_resolver.h"
@@ -50,6 +51,13 @@ std::string describe_transport_error(httplib::Error error) {
 bool is_connection_error(httplib::Error error) {
   using enum httplib::Error;
   return error == Connection || error == ConnectionTimeout || error == SSLConnection || error == SSLServerVerification;
+}
+
+// After an ordinary close, the kernel goes on retransmitting a request that has timed out. The leader could then apply
+// it after the client's exit, and after later commands.
+void discard_unsent_data_on_close(int descriptor) {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
 }
 
 [[noreturn]] void throw_api_error(const pb::Error& error) {
@@ -126,6 +134,7 @@ LeaderConnection::Response LeaderConnection::send_once(const net::Address& addre
   client->set_connection_timeout(timeout);
   client->set_read_timeout(timeout);
   client->set_write_timeout(timeout);
+  if (request.method != "GET" && !request.is_read_only) client->set_socket_options(discard_unsent_data_on_close);
 
   httplib::Request http_request;
   http_request.method = request.method;
