@@ -31,10 +31,9 @@ replicas. The first attempt lacked the eviction, and still failed a put with par
 **Cost.** A holder that would have answered a fourth attempt has its files copied needlessly.
 
 **Not covered.** The job still fails if such a holder has the only copy of a file that the job cannot write again, or an
-imported replica. So does a put with parity of more than 64 GiB, whose check of the file sizes has its own retries.
-The first two were reproduced with `RLIMIT_NPROC`: each job failed after 8 attempts. No fix was tried. Their expected failures are
+imported replica.
+Both were reproduced with `RLIMIT_NPROC`: each job failed after 8 attempts. No fix was tried. Their expected failures are
 `test_put_of_one_copy_survives_a_holder_without_threads` and `test_import_with_replicas_survives_a_source_without_threads`.
-The third is known only from the code and has no test, because it needs an upload of 64 GiB.
 
 **Test.** `PreCommitTest.ReplacesLiveHolderWhoseConfirmationsKeepFailing` and
 `PreCommitTest.EvictsTheOnlyHolderOfAFileIfItCannotConfirmIt` are deterministic.
@@ -104,3 +103,17 @@ The worker then stopped responding at the publication, and its process took abou
 **Still open.** With the same limit, `sort --parity` on three workers fails after 24 encodings and about 80 s, with "some units
 have no parity", as it did before these fixes. No fix was tried. The expected failure is
 `test_sort_with_parity_on_three_workers_survives_a_lasting_thread_limit`.
+
+## A put with parity of more than 64 GiB failed
+
+**Found by.** A reading of the code.
+
+**Symptom and cause.** Such a put confirms the sizes of its files before it plans their parity. That step asked a holder without
+threads eight times, and then failed, although each file had a second replica.
+
+**Fix.** From the third failed attempt on, the files of a worker that fails use their second replicas. Neither replica is dropped.
+
+**Cost.** The data of a holder that would have answered a fourth attempt lies on other workers.
+
+**Test.** `PutJobTest.LargePutWithParityUsesTheSecondReplicasOfAHolderWhoseTasksFail`, with simulated workers, up to the start of
+the encoding. No real upload of that size was tried.

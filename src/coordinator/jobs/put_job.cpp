@@ -38,6 +38,8 @@ constexpr double kParitySpaceMargin = 1.5;
 
 // The parity of a larger commit is planned only after the workers have confirmed its files.
 constexpr std::uint64_t kMaxUnconfirmedBytes = 64 * kGiB;
+// From this many failed attempts at that on, the files of the workers that fail use their second replicas.
+constexpr int kMaxFailedSizeCheckCount = 3;
 
 // Returns the size of the next file of a stream of unknown size, of which `allocated_bytes` have files already.
 std::uint64_t choose_stream_file_bytes(std::uint64_t allocated_bytes, std::size_t disk_count) {
@@ -302,10 +304,10 @@ class PutJob final : public Job {
     is_large ? confirm_file_sizes(std::move(manifest)) : start_pre_commit(std::move(manifest));
   }
 
-  void demote_isolated_replicas() {
+  void demote_replicas(const std::set<std::string>& workers) {
     for (pb::Partition& partition : *uploaded_.mutable_partitions()) {
       auto& replicas = *partition.mutable_files(0)->mutable_replicas();
-      if (isolated_workers_.contains(replicas[0].worker())) replicas.SwapElements(0, replicas.size() - 1);
+      if (workers.contains(replicas[0].worker())) replicas.SwapElements(0, replicas.size() - 1);
     }
   }
 
@@ -339,7 +341,13 @@ class PutJob final : public Job {
           const std::string failure = describe_first_failure(outcomes);
           if (failure.empty()) return start_pre_commit(manifest);
           retries_.record_failure(failure);
-          confirm_file_sizes(manifest);
+          if (++failed_size_check_count_ < kMaxFailedSizeCheckCount) return confirm_file_sizes(manifest);
+          std::set<std::string> failing_workers;
+          for (const auto& [worker, outcome] : outcomes) {
+            if (!outcome.has_succeeded()) failing_workers.insert(worker);
+          }
+          demote_replicas(failing_workers);
+          start_encoding();
         });
   }
 
@@ -350,7 +358,7 @@ class PutJob final : public Job {
       if (!result.isolated_workers.empty()) {
         retries_.record_failure(result.loss_description);
         isolated_workers_.merge(result.isolated_workers);
-        demote_isolated_replicas();
+        demote_replicas(isolated_workers_);
         return start_encoding();
       }
       if (request_.parity() && !result.lost_file_ids.empty() && drop_first_replicas(result.lost_file_ids)) {
@@ -480,6 +488,7 @@ class PutJob final : public Job {
   std::optional<double> last_contention_seconds_;
   // Holders that could not send their files to the accumulators.
   std::set<std::string> isolated_workers_;
+  int failed_size_check_count_ = 0;
   std::uint64_t file_count_ = 0;
   std::uint64_t allocated_bytes_ = 0;
   double last_request_seconds_ = 0;

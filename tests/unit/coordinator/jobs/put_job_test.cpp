@@ -24,10 +24,42 @@ class PutJobTest : public testing::Test {
     pb::PutCommitRequest commit;
     *commit.mutable_files() = job_->allocate_put_files(request).files();
     commit.mutable_tally()->set_record_count(kRecordCount);
+    store_files(commit);
+    return commit;
+  }
+
+  // Replaces the job by one whose file sizes are confirmed before its parity is planned.
+  pb::PutCommitRequest upload_large_put_with_parity() {
+    constexpr int kFileCount = 70;
+    constexpr std::uint64_t kFileRecordCount = kGiB / 100;
+    for (auto& [name, worker] : context_.workers) worker.hardware.set_memory_bytes(16 * kGiB);
+    pb::JobRequest request;
+    request.mutable_put()->set_parity(true);
+    job_ = create_job(request, context_);
+    job_->start();
+    pb::PutAllocationRequest allocation_request;
+    allocation_request.mutable_record_counts()->Resize(kFileCount, kFileRecordCount);
+    pb::PutCommitRequest commit;
+    *commit.mutable_files() = job_->allocate_put_files(allocation_request).files();
+    commit.mutable_tally()->set_record_count(kFileCount * kFileRecordCount);
+    store_files(commit);
+    return commit;
+  }
+
+  void store_files(const pb::PutCommitRequest& commit) {
     for (const pb::DataFile& file : commit.files()) {
       for (const pb::Replica& replica : file.replicas()) context_.stored_replicas.emplace(replica.worker(), file.id());
     }
-    return commit;
+  }
+
+  void expect_encoding(const pb::PutCommitRequest& commit) {
+    bool is_encoding = false;
+    context_.answer_task = [&](const std::string&, const pb::DatasetTaskSpec& spec, pb::TaskReport&) {
+      is_encoding = spec.has_open_parity();
+    };
+    job_->commit_put(commit);
+    while (!is_encoding && context_.get_pending_task_count() > 0) context_.run_next_task();
+    EXPECT_TRUE(is_encoding);
   }
 
   void expect_rejected(const pb::PutCommitRequest& commit, const std::string& text) {
@@ -91,29 +123,15 @@ TEST_F(PutJobTest, RepeatedCommitRestoresReplicaThatTheClientDropped) {
 }
 
 TEST_F(PutJobTest, LargePutWithParityUsesTheSecondReplicaOfAMissingFile) {
-  constexpr int kFileCount = 70;
-  constexpr std::uint64_t kFileRecordCount = kGiB / 100;
-  for (auto& [name, worker] : context_.workers) worker.hardware.set_memory_bytes(16 * kGiB);
-  pb::JobRequest request;
-  request.mutable_put()->set_parity(true);
-  job_ = create_job(request, context_);
-  job_->start();
-  pb::PutAllocationRequest allocation_request;
-  allocation_request.mutable_record_counts()->Resize(kFileCount, kFileRecordCount);
-  pb::PutCommitRequest commit;
-  *commit.mutable_files() = job_->allocate_put_files(allocation_request).files();
-  commit.mutable_tally()->set_record_count(kFileCount * kFileRecordCount);
-  for (const pb::DataFile& file : commit.files()) {
-    for (const pb::Replica& replica : file.replicas()) context_.stored_replicas.emplace(replica.worker(), file.id());
-  }
+  const pb::PutCommitRequest commit = upload_large_put_with_parity();
   context_.stored_replicas.erase({commit.files(3).replicas(0).worker(), commit.files(3).id()});
-  bool is_encoding = false;
-  context_.answer_task = [&](const std::string&, const pb::DatasetTaskSpec& spec, pb::TaskReport&) {
-    is_encoding = spec.has_open_parity();
-  };
-  job_->commit_put(commit);
-  while (!is_encoding && context_.get_pending_task_count() > 0) context_.run_next_task();
-  EXPECT_TRUE(is_encoding);
+  expect_encoding(commit);
+}
+
+TEST_F(PutJobTest, LargePutWithParityUsesTheSecondReplicasOfAHolderWhoseTasksFail) {
+  const pb::PutCommitRequest commit = upload_large_put_with_parity();
+  context_.failing_workers = {"w1"};
+  expect_encoding(commit);
 }
 
 TEST_F(PutJobTest, FailsOnlyWhenKeepAlivesStop) {
