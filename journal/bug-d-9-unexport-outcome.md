@@ -51,10 +51,12 @@ The power loss scenario `ExportRemovalWithoutSpace`.
 `test_unexport_begins_no_removal_if_every_inspection_fails`, `test_cancellation_of_an_unexport_that_has_failed_exits_with_zero`,
 and the tests `test_cancellation_does_not_hide_*`.
 
-**Open.** An independent tester, which is a model, found three more, and no fix was tried. The first two have expected failures in
+**Open.** An independent tester, which is a model, found two more, and no fix was tried. Both have expected failures in
 test_open_operator_limits.py.
 
 - A regression: `list_later_removed_directories` counts only succeeded jobs, so an earlier export undoes a cancelled removal that
   overtook it through a symbolic link. The fix stays, because a false exit code 0 is worse.
 - `is_selected_by` never matches the directory `.`, so a removal by age does not forget an export that is already gone.
-- A cancelled removal prints the default next step, which speaks of workers that are down.
+
+**Wrong advice.** The same tester found that a cancelled removal printed the default next step, which speaks of workers that are down.
+The event `unexport_interrupted` now has its own, which `test_unexport_that_has_begun_to_remove_is_not_cancelled` requires.

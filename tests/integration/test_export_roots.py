@@ -160,7 +160,8 @@ def test_unexport_that_has_begun_to_remove_is_not_cancelled(cluster):
         cluster.wait_for_status("removal", lambda status: status["phase"] == "remove", "it removes")
         cluster.run("cancel", "removal", expected_exit_code=EXIT_REFUSED)
         image.thaw()
-        assert "cancelled during its removal" in cluster.run("wait", "removal", expected_exit_code=EXIT_FAILED).stderr
+        error = cluster.run("wait", "removal", expected_exit_code=EXIT_FAILED).stderr
+        assert "cancelled during its removal" in error and "next step: let the workers finish the removal" in error
         wait_until(lambda: not list_export_directories(cluster), "the export is gone")
 
 

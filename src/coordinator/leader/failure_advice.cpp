@@ -24,6 +24,9 @@ std::string_view get_remedy(const Error& error, const pb::JobStatus& status) {
   if (error.get_code() == ErrorCode::kInvalidInput) return "correct the input or the argument that the error names";
   if (error.get_code() == ErrorCode::kNotFound) return "check the name that the error gives";
   if (error.get_code() != ErrorCode::kFailed) return "correct the cause that the error names";
+  if (status.counters().contains("unexport_interrupted")) {
+    return "let the workers finish the removal; exit code 4 of a repetition means that the export is gone";
+  }
   if (status.phase() == "waiting_for_input") {
     return "bring back the workers, disks or import roots that the error names; if they are gone, load the input again";
   }
