@@ -18,3 +18,4 @@ bursts of up to 32 bits, which it misses with a probability of 2^-32. A test sho
 proof covers only the number and the ordinals of such records.
 
 **Tests.** `test_misdirected_sector_reaches_no_reader_and_is_repaired[crc32]` fails without the fix. No test misdirects a write of a run.
+`test_misdirected_sector_in_a_file_of_release_041_reaches_no_reader` is the expected failure for old files.

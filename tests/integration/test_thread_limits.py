@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from cluster_directory import read_start_ticks
 from harness.api_proxy import run_api_proxy
-from harness.program import BINARY, run_pipesort
+from harness.program import BINARY, EXIT_FAILED, run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
 from harness.stored_files import get_condition, set_repair_delay
 from harness.waiting import wait_until
@@ -131,18 +131,24 @@ def test_put_survives_a_holder_without_descriptors(start_cluster, options):
     assert_same_records(cluster.get_bytes("data"), RECORDS)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a failed open counts as a bad replica")
-@pytest.mark.parametrize("replica_count", [1, 2])
-def test_descriptor_limit_marks_no_replica_as_bad(start_cluster, replica_count):
-    cluster = start_cluster(nodes=3, disks=1, threads=1, failure_timeout="3s")
+class IntactReplicaMarkedError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=False, raises=IntactReplicaMarkedError, reason="a failed open counts as a bad replica")
+@pytest.mark.parametrize("replica_count, verify_exit_code", [(1, EXIT_FAILED), (2, 0)])
+def test_descriptor_limit_marks_no_replica_as_bad(start_cluster, replica_count, verify_exit_code):
+    # A worker without descriptors could not reconnect after a timeout.
+    cluster = start_cluster(nodes=3, disks=1, threads=1, failure_timeout="120s")
     set_repair_delay(cluster, "1h")
     cluster.put_bytes("data", RECORDS, "--replicas", replica_count)
     pid = cluster.get_process("worker", 1)["pid"]
     limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
-    cluster.run("verify", "data", expected_exit_code=None)
+    cluster.run("verify", "data", expected_exit_code=verify_exit_code)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
-    assert get_condition(cluster)[0] == "healthy"
+    if (health := get_condition(cluster)[0]) != "healthy":
+        raise IntactReplicaMarkedError(health)
     cluster.run("sort", "data", "output")
 
 
