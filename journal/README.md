@@ -360,7 +360,7 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [The API took a null for an omitted value](bug-null-in-request.md)
 - [An etcd member that was down during a restore brought back the old catalog](bug-old-etcd-member-after-restore.md)
 - [An import took one file twice through two mounts of one host](bug-one-file-through-two-mounts.md)
-- [Open finds of the last tests of 0.5.0](bug-open-finds-of-the-release-tests.md)
+- [An overloaded worker counts as down after a failover from a paused leader](bug-overloaded-worker-misses-failover.md)
 - [A repair without room for parity deleted the original files](bug-originals-deleted-without-parity.md)
 - [Two runs of one rollback destroyed the export that they restored](bug-overlapping-rollbacks.md)
 - [The parity of a load on unequal racks exceeds its reservation](bug-parity-of-unequal-racks-exceeds-reservation.md)
