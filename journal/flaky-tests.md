@@ -219,3 +219,4 @@ delays of up to 2 s before each command, polling without a pause, delays of up t
 | Symptom | Cause | Evidence | Fix |
 | --- | --- | --- | --- |
 | `test_staged_files_do_not_return_after_a_power_loss` found no staged file | `wait_for_tasks`, which about 50 tests use, waited for a task's log line and then for the absence of a thread named `task`. The worker logs before that thread exists | With delayed thread starts, it returned early in 9 of 25 exports | It also waits until no thread of the worker is runnable: 0 of 25 |
+| `test_replacement_waits_for_the_space_that_a_put_has_reserved_in_one_rack`: the replacement was refused, once in two whole runs and in both delayed cases | The put's files take their space when they are created, however slow the disks are. The test passed only if it cancelled the put before the next heartbeat | `available_bytes=0`, once 0.18 s after `space_wait` | A proxy holds the put before its first allocation, as in `test_sort_reservations.py`. 6 of 6 delayed runs passed |

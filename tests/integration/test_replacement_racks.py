@@ -2,7 +2,8 @@
 
 import pytest
 from harness.api import Api
-from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_REFUSED
+from harness.program import EXIT_FAILED, EXIT_REFUSED
+from harness.puts import hold_upload_reservation
 from harness.records import assert_same_records, make_records, sort_records
 from harness.small_disks import set_free_space, use_small_disks
 from harness.stored_files import wait_for_phase
@@ -384,19 +385,11 @@ def test_replacement_is_refused_if_a_rack_is_full(small_cluster, command):
 def test_replacement_waits_for_the_space_that_a_put_has_reserved_in_one_rack(small_cluster, tmp_path, command):
     """Each worker has to reserve 80 MB for the two replicas of the put, which is cancelled."""
     arguments = [*prepare_replacement(small_cluster, command, RECORDS * 12), "--parity"]
-    upload = tmp_path / "upload"
-    upload.write_bytes(RECORDS * 24)
     set_free_space(small_cluster, 90e6, worker_indexes=[1, 3, 5])
-    small_cluster.throttle_workers("100kB/s")
-    put = small_cluster.spawn("put", "other", upload, "--job-id", "load")
-    wait_until(lambda: small_cluster.run_json("status", "load", expected_exit_code=None).get("phase") == "upload",
-               "the put has its reservation")
-    small_cluster.run(*arguments, "--job-id", "replacement", "--detach")
-    small_cluster.wait_for_status("replacement", lambda status: "space_wait" in status.get("counters", {}),
-                                  "the replacement waits for space")
-    small_cluster.run("cancel", "load")
-    small_cluster.throttle_workers("1GB/s")
-    put.wait(expected_exit_code=EXIT_CANCELLED)
+    with hold_upload_reservation(small_cluster, tmp_path, RECORDS * 24):
+        small_cluster.run(*arguments, "--job-id", "replacement", "--detach")
+        small_cluster.wait_for_status("replacement", lambda status: "space_wait" in status.get("counters", {}),
+                                      "the replacement waits for space")
     small_cluster.run("wait", "replacement")
     assert survives_rack_loss(small_cluster)
 

@@ -1,13 +1,12 @@
 """A sort that is admitted on nearly full disks survives the same faults as any other."""
 
 import shutil
-import threading
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 
 import pytest
 from harness.api import Api
-from harness.api_proxy import run_api_proxy
-from harness.program import EXIT_CANCELLED, EXIT_REFUSED, Invocation
+from harness.program import EXIT_REFUSED
+from harness.puts import hold_upload_reservation
 from harness.records import make_records
 from harness.small_disks import resize_disk, set_free_space, use_small_disks
 from harness.sort_passes import SECOND_PASS, wait_for_passes
@@ -123,38 +122,11 @@ def test_preempted_sort_keeps_its_space(start_small_cluster):
     assert "not enough disk space" in cluster.run("wait", "urgent", expected_exit_code=EXIT_REFUSED).stderr
 
 
-@contextmanager
-def hold_upload_reservation(cluster, tmp_path):
-    """Runs a put that reserves space but writes nothing, and cancels it on exit.
-
-    A sort is rightly refused once the files of the upload have taken the space, which they do when they are created.
-    """
-    (tmp_path / "feed").write_bytes(make_records(450_000))
-    allocation, cancellation = threading.Event(), threading.Event()
-
-    def handle_request(method, path, forward_request):
-        if path.endswith("/allocations"):
-            allocation.set()
-            cancellation.wait()
-        return forward_request()
-
-    with run_api_proxy(cluster, handle_request) as config_path, ExitStack() as teardown:
-        teardown.callback(cancellation.set)
-        upload = Invocation(["put", "feed", tmp_path / "feed", "--job-id", "upload"], config_path)
-        teardown.callback(upload.process.kill)
-        wait_until(allocation.is_set, "the upload is submitted")
-        cluster.wait_for_status("upload", lambda status: status["state"] == "running", "the upload runs")
-        yield
-        cluster.run("cancel", "upload")
-        cancellation.set()
-        upload.wait(EXIT_CANCELLED)
-
-
 def test_sort_waits_for_the_reservation_of_an_upload(start_small_cluster, tmp_path):
     cluster = start_small_cluster(3)
     cluster.run("generate", "input", "--records", 300_000)
     set_free_space(cluster, 1.1 * get_reserved_bytes(cluster, "input", "output"))
-    with hold_upload_reservation(cluster, tmp_path):
+    with hold_upload_reservation(cluster, tmp_path, make_records(450_000)):
         cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--detach")
         # A later job does not wait behind the sort.
         cluster.run("generate", "empty", "--records", 0)
@@ -217,7 +189,7 @@ def test_urgent_sort_keeps_its_precedence_while_it_waits_for_space(start_small_c
     def is_running(job_id):
         return any(job["job_id"] == job_id and job["state"] == "running" for job in cluster.run_json("jobs")["jobs"])
 
-    with hold_upload_reservation(cluster, tmp_path):
+    with hold_upload_reservation(cluster, tmp_path, make_records(450_000)):
         cluster.run("sort", "input", "output", "--job-id", "urgent", "--priority", 5, "--deadline", "5s", "--detach")
         cluster.run("verify", "input", "--detach")
         assert "space_wait" in cluster.run_json("status", "urgent")["counters"]
