@@ -1,16 +1,20 @@
 """A repeated import with parity notices every file that it has not copied, and never shrinks to a remainder."""
 
+import resource
 import shutil
 import signal
+import subprocess
 import time
 import uuid
+from pathlib import Path
 
 import pytest
 
 from harness.exports import count_started_tasks, restart_with_permission_checks, wait_for_tasks
 from harness.mounts import mount_bindfs, requires_fuse
-from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
+from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED, EXIT_UNAVAILABLE
 from harness.records import assert_same_records, make_records
+from harness.waiting import wait_until
 
 
 def deliver_files(cluster, directory, seed=0):
@@ -241,8 +245,57 @@ def test_import_of_many_files_is_confirmed_while_a_sort_runs(start_cluster):
     cluster.throttle_workers("1MB/s")
     cluster.run("sort", "raw", "sorted", "--job-id", "sort", "--detach")
     cluster.wait_for_status("sort", lambda status: status["phase"] == "exchange", "the exchange has begun")
-    cluster.client_config.write_text('retry_timeout = "10s"\n' + cluster.client_config.read_text())
+    cluster.run(*command, timeout_seconds=15)
+
+
+def set_retry_timeout(cluster, timeout):
+    cluster.client_config.write_text(f'retry_timeout = "{timeout}"\n' + cluster.client_config.read_text())
+
+
+def test_rerun_waits_for_a_check_that_outlasts_the_retry_timeout(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="120s")
+    deliver_files(cluster, "night")
+    command = import_night(cluster)
+    log_path = Path(cluster.get_process("coordinator", 0)["log"])
+    cluster.pause("worker", 0)
+    try:
+        # It expires within the leader's first wait for the check.
+        set_retry_timeout(cluster, "5s")
+        rerun = cluster.spawn(*command)
+        wait_until(lambda: "have not confirmed" in log_path.read_text(), "the leader has answered the first request")
+    finally:
+        cluster.resume("worker", 0)
+    rerun.wait()
+
+
+@pytest.mark.parametrize("fault", ["descriptor-limit", "unusable-path", "link-cycle"])
+def test_rerun_does_not_confirm_a_root_whose_listing_has_failed(start_cluster, fault):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="120s")
+    paths = deliver_files(cluster, "night")
+    command = import_night(cluster)
+    pid = cluster.get_process("worker", 0)["pid"]
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    new_path = paths[0].with_name("part-new")
+    config = cluster.client_config.read_text()
+    try:
+        if fault == "link-cycle":
+            new_path.symlink_to(new_path.name)
+            assert "cycle of symbolic links" in cluster.run(*command, expected_exit_code=EXIT_INVALID_INPUT).stderr
+        else:
+            if fault == "descriptor-limit":
+                resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+            else:
+                # ENAMETOOLONG stands for any error of one directory, such as EIO.
+                subprocess.run(["mkdir", "-p", Path(new_path.name, *["d" * 250] * 20)], cwd=new_path.parent, check=True)
+            set_retry_timeout(cluster, "1s")
+            cluster.run(*command, expected_exit_code=EXIT_UNAVAILABLE)
+    finally:
+        cluster.client_config.write_text(config)
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+        subprocess.run(["rm", "-rf", new_path], check=True)
+    paths[0].write_bytes(make_records(10))
     cluster.run(*command)
+    assert_same_records(cluster.get_bytes("raw"), read_files(paths))
 
 
 @pytest.mark.parametrize("name", ["part-0", "."], ids=["file", "directory"])

@@ -2,6 +2,7 @@
 #include <sys/sysmacros.h>
 
 #include <array>
+#include <map>
 #include <set>
 
 #include "io/paths.h"
@@ -114,6 +115,20 @@ std::set<std::filesystem::path> add_root_failures(const TaskRun& run, const stor
   return missing_roots;
 }
 
+// Throws ResourceLimitError, which says nothing about the root.
+bool can_list_root(const storage::RootCalls& calls, const std::filesystem::path& root) {
+  try {
+    calls.run(root, [root] {
+      if (io::get_file_system().scandir(root, [](const std::string&) {}) != 0) io::throw_errno("list", root);
+    });
+    return true;
+  } catch (const io::ResourceLimitError&) {
+    throw;
+  } catch (const IoError&) {
+    return false;
+  }
+}
+
 // The mount point of a missing volume often has no permissions, so that nothing is written to it.
 void add_forbidden_directories(const std::set<std::filesystem::path>& directories,
                                const std::set<std::filesystem::path>& missing_roots, pb::DatasetTaskResult& result) {
@@ -133,6 +148,29 @@ void set_complete_roots(const PathList& roots, const std::set<std::filesystem::p
     };
     if (std::ranges::none_of(skipped_roots, overlaps_root)) result.add_complete_roots(root / "");
   }
+}
+
+struct VisitedRoots {
+  std::set<std::filesystem::path> entered;
+  // The remaining fields are empty without ListTask.skips_unusable_roots.
+  std::set<std::filesystem::path> skipped;
+  std::set<std::filesystem::path> forbidden_directories;
+  // The IoError that has ended the walk of each root.
+  std::map<std::filesystem::path, std::exception_ptr> errors;
+};
+
+// Rethrows the error of a usable root, whose remaining files may include a correction.
+void add_root_states(const TaskRun& run, const storage::RootCalls& calls, VisitedRoots roots,
+                     pb::DatasetTaskResult& result) {
+  const std::set<std::filesystem::path> missing_roots = add_root_failures(run, calls, roots.entered, result);
+  for (const auto& [root, error] : roots.errors) {
+    // The failure is transient, so the submitter's retries outlast the deletion of a directory.
+    if (can_list_root(calls, root) && !missing_roots.contains(root)) std::rethrow_exception(error);
+    roots.skipped.insert(root);
+  }
+  if (run.get_spec().list().skips_unusable_roots()) roots.skipped.insert(missing_roots.begin(), missing_roots.end());
+  add_forbidden_directories(roots.forbidden_directories, missing_roots, result);
+  if (!roots.skipped.empty()) set_complete_roots(calls.get_roots(), roots.skipped, result);
 }
 
 bool is_readable_file(const storage::RootCalls& calls, const std::string& path) {
@@ -160,6 +198,8 @@ std::optional<pb::ListedFile> describe_unreadable_file(const storage::RootCalls&
     file.set_mtime_ns(status.mtime_ns);
     file.set_ctime_ns(status.ctime_ns);
     return listed;
+  } catch (const io::ResourceLimitError&) {
+    throw;
   } catch (const IoError&) {
     return std::nullopt;
   }
@@ -238,17 +278,19 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   pb::DatasetTaskResult result;
   std::size_t file_count = 0;
   std::size_t listing_size = 0;
-  std::set<std::filesystem::path> entered_roots;
-  const auto record_entry = [&](const std::filesystem::path& root) { entered_roots.insert(root); };
-  std::set<std::filesystem::path> skipped_roots;
+  VisitedRoots roots;
+  const auto record_entry = [&](const std::filesystem::path& root) { roots.entered.insert(root); };
   RootCallback record_skip;
-  std::set<std::filesystem::path> forbidden_directories;
   RootCallback record_forbidden;
+  RootCallback record_walk_error;
   if (task.skips_unusable_roots()) {
-    record_forbidden = [&](const std::filesystem::path& directory) { forbidden_directories.insert(directory); };
+    record_forbidden = [&](const std::filesystem::path& directory) { roots.forbidden_directories.insert(directory); };
     record_skip = [&](const std::filesystem::path& root) {
       const MutexLock lock(mutex);
-      skipped_roots.insert(root);
+      roots.skipped.insert(root);
+    };
+    record_walk_error = [&](const std::filesystem::path& root) {
+      roots.errors.emplace(root, std::current_exception());
     };
   }
   const std::size_t thread_count = kThreadsPerDisk * run.get_context().disks->get_disk_count();
@@ -285,7 +327,7 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   for (int index = 0; index < task.globs_size(); ++index) {
     const std::vector<GlobMatch> matches =
         match_glob(task.globs(index), calls, *result.mutable_skipped(), stop, reserve_memory, task.path_prefixes(),
-                   record_skip, record_entry, record_forbidden);
+                   record_walk_error, record_entry, record_forbidden);
     // Each thread takes consecutive matches, which lie on one disk.
     std::vector<std::string> parts(std::min(matches.size(), thread_count));
     const auto list_part = [&](std::size_t part, const std::stop_token& thread_stop) {
@@ -300,10 +342,7 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     run_in_parallel(parts.size(), parts.size(), list_part, stop);
     for (std::string& part : parts) *result.mutable_serialized_listing() += std::string(std::move(part));
   }
-  const std::set<std::filesystem::path> missing_roots = add_root_failures(run, calls, entered_roots, result);
-  if (record_skip) std::ranges::for_each(missing_roots, record_skip);
-  add_forbidden_directories(forbidden_directories, missing_roots, result);
-  if (!skipped_roots.empty()) set_complete_roots(calls.get_roots(), skipped_roots, result);
+  add_root_states(run, calls, std::move(roots), result);
   run.add_result(result);
 }
 

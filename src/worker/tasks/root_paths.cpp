@@ -217,6 +217,9 @@ class RootWalker {
     const mode_t entry_type = io::get_entry_type(path);
     if (entry_type != S_IFLNK) return entry_type;
     if (skip_if_forbidden(path, F_OK, path.parent_path())) return 0;
+    if (io::get_file_system().access(path, F_OK) != 0 && errno == ELOOP) {
+      throw InvalidInputError("path {:?} is a cycle of symbolic links", path.string());
+    }
     if (!is_below_roots(path, request_.roots) || !io::is_present(path)) {
       throw InvalidInputError("path {:?} is a symbolic link whose target is missing or outside the import roots",
                               path.string());

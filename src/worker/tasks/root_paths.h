@@ -47,9 +47,9 @@ void require_path_prefix(const std::filesystem::path& resolved_path, const PathL
 // or '.', and add them to `skipped`. Throws InvalidInputError for a match that cannot be read, is unfinished, is
 // neither file nor directory, leaves the roots through a symbolic link or is not UTF-8, and above kMaxMatchCount
 // matches. Throws CancelledError, and RefusedError for a symbolic link that leaves `prefixes`. If `on_unusable_root` is
-// set, a root that is missing or cannot be read causes a call of it instead of an error. `on_entered_root` is called
-// for each root that the walk enters, also through a symbolic link. If `on_forbidden_directory` is set, it is called
-// instead of an error for a root or directory that lacks permissions.
+// set, it is called in the handler of any IoError, which then ends only the walk of that root. `on_entered_root` is
+// called for each root that the walk enters, also through a symbolic link. If `on_forbidden_directory` is set, it is
+// called instead of an error for a root or directory that lacks permissions.
 std::vector<GlobMatch> match_glob(
     const std::string& pattern, const storage::RootCalls& calls, pb::SkippedPaths& skipped, const std::stop_token& stop,
     const MemoryCallback& reserve_memory = [](std::size_t) {}, const PathPrefixes& prefixes = {},

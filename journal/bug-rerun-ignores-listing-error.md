@@ -1,0 +1,16 @@
+# A repeated `import --parity` exited with 0 although its listing had failed
+
+**Found by.** An independent tester of the clients, which is a model. Release 0.4.1 exits with 2.
+
+**Symptom.** After a correction, the nightly rerun kept the old records and exited with 0 if that worker had no free descriptor, or if
+the correction was a symbolic link to itself.
+
+**Cause.** The [check](bug-k1-stale-copied-import.md) skips a root that is missing or hangs, and took every I/O error of the walk for that.
+
+**Fix.** An error is excused only if the root itself cannot be listed, or its disk has failed or is unmounted. A lack of descriptors, threads
+or memory is never excused. Any other error fails the check as transient, so the client repeats it. That outlasts a directory that is being
+deleted, without a list of harmless error numbers. A cycle of links is invalid input, like a dangling link.
+
+**Cost.** One more listing of a root after an error. A lasting error in a directory that the pattern enters gives 5 after `retry_timeout`.
+
+**Test.** `test_rerun_does_not_confirm_a_root_whose_listing_has_failed` in test_copied_import_reruns.py.
