@@ -17,6 +17,13 @@ also has the ID of each such attempt, with the fingerprint of its command, so th
 Another tester did the same with a merge of release 0.4.1, whose list has neither kind of ID. The header has that of the latest sort,
 which now counts as listed, and is passed on to later merges (`MergeOfRelease041Test`).
 
+A further tester, which is a model, retried a merge under the ID of a cancelled attempt, `merge.2`. It succeeded as `merge.3`, and
+ran again once `merge.2` was forgotten, because only the job history had mapped that ID to `merge`. A sort now stores the numbers of
+the remembered attempts of its command at its submission, and lists all their IDs
+(`test_forgotten_merge_is_refused_under_the_id_of_a_cancelled_attempt`). Listing only the submitted ID would miss a client that has attached to
+the job. Under such an ID, a sort that is no merge may still replace its own result, but no later merge
+(`test_sort_under_the_id_of_a_cancelled_attempt_replaces_only_its_own_result`). Each listed attempt costs its ID and about 20 bytes in the manifest.
+
 **Open.** No manifest of 0.4.1 has these IDs of earlier merges. Nothing at all shows a generated one once its job is forgotten.
 That test has an expected failure.
 

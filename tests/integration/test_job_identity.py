@@ -179,6 +179,43 @@ def test_forgotten_merge_is_refused_under_the_id_of_its_attempt(start_cluster):
     cluster.run("sort", "history", "other", "history", "--replace", "--job-id", "merge.2")
 
 
+def succeed_as_third_attempt(start_cluster, command, job_id):
+    """Returns a cluster that has forgotten the attempts of `night`. The last was submitted as `job_id`."""
+    cluster = start_cluster_with_short_history(start_cluster, max_finished_job_count=8)
+    cluster.put_bytes("history", BASE)
+    # The upload keeps the first two attempts in the queue.
+    upload = start_stream_put(cluster, "feed", "upload", "--record-format", "binary")
+    for _ in range(2):
+        cluster.run("cancel", cluster.run_json(*command, "--retry-failed", "--job-id", "night", "--detach")["job_id"])
+    upload.process.stdin.write(FEED)
+    upload.wait()
+    for submitted_id in (job_id, "night.2"):
+        assert cluster.run_json(*command, "--retry-failed", "--job-id", submitted_id)["job_id"] == "night.3"
+    for _ in range(8):
+        run_unrelated_job(cluster)
+    cluster.run("status", "night.2", expected_exit_code=EXIT_NOT_FOUND)
+    return cluster
+
+
+@pytest.mark.parametrize("job_id", ["night", "night.2"])
+def test_forgotten_merge_is_refused_under_the_id_of_a_cancelled_attempt(start_cluster, job_id):
+    cluster = succeed_as_third_attempt(start_cluster, MERGE, job_id)
+    result = cluster.run(*MERGE, "--retry-failed", "--job-id", "night.2", expected_exit_code=EXIT_REFUSED)
+    assert "already contains" in result.stderr
+    assert_same_records(cluster.get_bytes("history"), sort_records(BASE + FEED))
+
+
+@pytest.mark.parametrize("has_later_merge", [False, True])
+def test_sort_under_the_id_of_a_cancelled_attempt_replaces_only_its_own_result(start_cluster, has_later_merge):
+    command = ["sort", "feed", "out", "--replace"]
+    cluster = succeed_as_third_attempt(start_cluster, command, "night.2")
+    if has_later_merge:
+        cluster.run("sort", "out", "history", "out", "--replace")
+    exit_code = EXIT_REFUSED if has_later_merge else 0
+    cluster.run(*command, "--retry-failed", "--job-id", "night.2", expected_exit_code=exit_code)
+    assert_same_records(cluster.get_bytes("out"), sort_records(FEED + BASE if has_later_merge else FEED))
+
+
 def test_repeated_put_of_a_stream_checks_the_expected_count(cluster):
     arguments = ["put", "counted", "-", "--job-id", "counted", "--expect-records"]
     for _ in range(2):

@@ -198,6 +198,11 @@ std::string JobQueue::submit_job(pb::JobRequest request, const std::string& clie
   pb::JobRecord record;
   if (request.retry_failed()) record.set_base_job_id(request.job_id());
   if (succeeded != nullptr) record.set_succeeded_attempt_id(succeeded->status().job_id());
+  for (const pb::JobRecord* attempt : attempts) {
+    const std::uint32_t number = parse_attempt_number(attempt->status().job_id(), request.job_id()).value_or(0);
+    if (request.has_sort() && number > 1 && is_same_command(*attempt, request))
+      record.add_earlier_attempt_numbers(number);
+  }
   record.set_argument_fingerprint(compute_argument_fingerprint(request));
   record.mutable_path_prefixes()->Assign(path_prefixes.begin(), path_prefixes.end());
   request.set_job_id(job_id);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/leader/job_identity.h"
+#include "util/attempt_id.h"
 #include "util/request_lists.h"
 
 namespace pipesort::coordinator {
@@ -44,6 +45,12 @@ bool may_rebind_name(const pb::JobRecord& record, const RequestNames& names, con
 // Other commands may use that ID.
 std::string make_attempt_entry(const std::string& attempt_id, const pb::JobRecord& record) {
   return fmt::format("{}/{:016x}", attempt_id, compute_command_fingerprint(record.status().request()));
+}
+
+// Whether `record` repeats the command that has written the dataset, under the ID of one of that command's attempts.
+bool is_repeated_under_attempt_id(const pb::DatasetHeader& header, const pb::JobRecord& record) {
+  return parse_attempt_number(get_requested_job_id(record), header.requested_job_id()).has_value() &&
+         header.command_fingerprint() == compute_command_fingerprint(record.status().request());
 }
 
 // Up to release 0.4.1, contained_job_ids omits the ID of an attempt and a generated one. Only the header has that of
@@ -210,6 +217,8 @@ std::set<std::string> list_contained_job_ids(const DatasetRegistry& datasets, co
   job_ids.insert(get_requested_job_id(record));
   if (record.status().job_id() != get_requested_job_id(record))
     job_ids.insert(make_attempt_entry(record.status().job_id(), record));
+  for (const std::uint32_t number : record.earlier_attempt_numbers())
+    job_ids.insert(make_attempt_entry(make_attempt_id(get_requested_job_id(record), number), record));
   return job_ids;
 }
 
@@ -230,8 +239,10 @@ void refuse_contained_job(const DatasetRegistry& datasets, const pb::JobRecord& 
   const std::string& name = record.status().request().sort().output();
   if (!datasets.has_name(name) || std::ranges::count(inputs, name) > 0) return;
   const auto output = datasets.get_by_name(name)->get_manifest();
-  if (!contains_records(*output) || output->header().job_id() == job_id || is_written_by_attempt(*output, record))
+  if (!contains_records(*output) || output->header().job_id() == job_id || is_written_by_attempt(*output, record) ||
+      is_repeated_under_attempt_id(output->header(), record)) {
     return;
+  }
   throw RefusedError(
       "dataset {} already contains the records of job_id={}, and those that job {} has added would be lost; replacing "
       "it needs a new job_id",
