@@ -213,6 +213,36 @@ def test_disks_that_were_replaced_before_the_backup_are_another_machine(start_cl
     assert "undrain worker-1" in cluster.run("import", "raw", "--glob", "part-*", expected_exit_code=EXIT_FAILED).stderr
 
 
+@pytest.mark.parametrize("is_confirmed", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="every member of the backup may have been removed and added again"))])
+def test_restored_catalog_adopts_no_worker_from_the_disk_of_another_cluster(start_cluster, tmp_path, is_confirmed):
+    other_cluster = start_cluster(nodes=3, disks=1)
+    wait_for_stored_name(other_cluster, 0, "worker-2")
+    other_cluster.stop()
+    cluster = start_cluster(nodes=2, disks=2, failure_timeout="10s")
+    cluster.put_bytes("data", RECORDS)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    restore_backup(cluster, tmp_path / "backup", worker_count=2)
+    cluster.kill_workers_and_wait(1)
+    if not is_confirmed:
+        # The next leader has no registration before that of worker-1, and has not heard from worker-0.
+        cluster.kill("coordinator", 0)
+        cluster.kill("worker", 0)
+        start_leader(cluster, worker_count=0)
+    disk = cluster.list_disks(1)[1].resolve()
+    shutil.rmtree(disk)
+    shutil.copytree(other_cluster.list_disks(0)[0], disk)
+    (disk / "initialize").touch()
+    # The second registration has a list with the workers of both clusters.
+    for start_index in range(2):
+        if start_index > 0:
+            cluster.run("generate", "new", "--records", 1000, "--replicas", 1)
+            cluster.kill_workers_and_wait(1)
+        cluster.start_process("worker", 1)
+        wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "worker-1 is up")
+        assert list(cluster.list_nodes()) == ["worker-0", "worker-1"]
+
+
 def test_running_workers_repair_a_restored_dataset_that_they_have_deleted(start_cluster, tmp_path):
     cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
     cluster.put_bytes("data", RECORDS)
