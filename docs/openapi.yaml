@@ -507,6 +507,7 @@ components:
           type: array
           items: {$ref: "#/components/schemas/Id"}
           description: Of the sort's input, and of the inputs from which sorts by the same key have produced it.
+        has_mirrors: {type: boolean, description: "The imported replicas of a file are separate copies, whatever their inode and ctime."}
         source_files: {type: array, items: {$ref: "#/components/schemas/SourceFiles"}}
         copied_files: {type: array, items: {$ref: "#/components/schemas/CopiedFile"}}
     CopiedFile:

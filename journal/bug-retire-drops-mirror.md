@@ -38,3 +38,21 @@ worker becomes its reader if that finds the same file.
 
 **Test.** `ReplicaSpreadTest.DrainingReaderOfASharedFileOfRelease020IsReplaced`. The tester's script, which runs that release,
 passes with the fix.
+
+## Mirrors on cloned volumes
+
+**Found by.** An independent tester of the operator's tools, which is a model.
+
+**Symptom.** If the import roots were block-level clones of one volume, `nodes retire` left one copy, with exit code 0.
+
+**Cause.** Equal inode numbers and ctimes were taken for one shared file. The manifest did not record the mode of the import.
+
+**Fix.** It does, as `has_mirrors`.
+
+**Cost.** One field in the manifest. A shared file that was imported with `--mirrored` is treated as mirrors too.
+
+**Open.** Release 0.4.1 has stored the same manifest for such mirrors as for a shared file. Taking both for mirrors would
+raise the replica count of every shared import of that release, whose readers are then no longer replaced.
+`ReplicaSpreadTest.ClonedMirrorsOfRelease041AreDetected` is an expected failure.
+
+**Test.** `test_retirement_keeps_the_protection_of_mirrors_on_cloned_volumes` in test_drained_state.py.

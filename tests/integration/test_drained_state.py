@@ -1,9 +1,13 @@
 """`drained`, and exit code 0 of `nodes retire` and `nodes remove`, mean that the worker's disks can be erased."""
 
+import json
+import shutil
+
 import pytest
+from harness.api_proxy import run_api_proxy
 from harness.disk_images import use_disk_images
 from harness.exports import restart_with_permission_checks
-from harness.program import EXIT_FAILED, EXIT_REFUSED
+from harness.program import EXIT_FAILED, EXIT_REFUSED, run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
 from harness.stored_files import (
     acquire_lease,
@@ -290,6 +294,45 @@ def test_retirement_keeps_the_protection_of_a_default_mirrored_import(cluster):
     cluster.run("import", "data", "--glob", "part", "--mirrored")
     cluster.run("nodes", "retire", "worker-0")
     assert get_condition(cluster) == ("healthy", 1)
+
+
+def test_retirement_keeps_the_protection_of_mirrors_on_cloned_volumes(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1)
+    roots = [cluster.list_disks(node_index)[0] / "import" for node_index in (0, 1)]
+    cluster.write_import_file(0, 0, "part", RECORDS)
+    with use_disk_images(cluster, roots, size_bytes=32 << 20) as (original, clone):
+        cluster.stop()
+        for image in (original, clone):
+            image.unmount()
+        # A loop device that another mount namespace still holds keeps the previous file.
+        clone.image_path.unlink()
+        shutil.copyfile(original.image_path, clone.image_path)
+        for image in (original, clone):
+            image.mount()
+        first, second = ((root / "part").stat() for root in roots)
+        assert (first.st_ino, first.st_ctime_ns) == (second.st_ino, second.st_ctime_ns)
+        cluster.start()
+        cluster.run("import", "data", "--glob", "part", "--mirrored")
+        cluster.run("nodes", "retire", "worker-0")
+        assert get_condition(cluster) == ("healthy", 1)
+
+
+def test_retirement_repairs_more_datasets_than_one_request_can_name(cluster):
+    names = [f"{index:04}".ljust(200, "x") for index in range(2500)]
+    requested_names = []
+
+    def handle_request(method, path, forward_request):
+        status, body = forward_request()
+        document = json.loads(body)
+        if (method, path) == ("POST", "/v1/jobs") and status == 200:
+            requested_names.extend(document["request"]["repair"]["datasets"])
+        elif (method, path) == ("GET", "/v1/nodes") and not requested_names:
+            document["nodes"][0]["remaining_datasets"] = names
+        return status, json.dumps(document).encode()
+
+    with run_api_proxy(cluster, handle_request) as client_config:
+        run_pipesort("nodes", "retire", "worker-0", client_config=client_config)
+    assert sorted(set(requested_names)) == names
 
 
 def test_mirrored_import_survives_a_loss_after_the_retirement_of_both_mirrors(start_cluster):

@@ -62,20 +62,33 @@ pb::JobStatus run_repair(Context& context, const std::set<std::string>& names) {
 
 // Returns the repair if only unavailable datasets have made it fail, which may have lost their files elsewhere. Throws
 // the error of any other failure.
-std::optional<pb::JobStatus> repair_remaining_datasets(Context& context, const pb::NodeStatus& node) {
-  std::set<std::string> names(node.remaining_datasets().begin(), node.remaining_datasets().end());
+std::optional<pb::JobStatus> repair_datasets(Context& context, std::set<std::string> names) {
+  const std::size_t dataset_count = names.size();
   pb::JobStatus repair = run_repair(context, names);
   if (repair.state() == pb::JobStatus::succeeded) return std::nullopt;
   const pb::DatasetList list = context.get_api().list_datasets();
   for (const pb::DatasetStatus& dataset : list.datasets()) {
     if (dataset.health() == pb::DatasetStatus::unavailable) names.erase(dataset.name());
   }
-  if (repair.state() != pb::JobStatus::failed || std::ssize(names) == node.remaining_datasets_size())
-    report_job(context, repair);
+  if (repair.state() != pb::JobStatus::failed || names.size() == dataset_count) report_job(context, repair);
   if (names.empty()) return repair;
   const pb::JobStatus second_repair = run_repair(context, names);
   if (second_repair.state() != pb::JobStatus::succeeded) report_job(context, second_repair);
   return repair;
+}
+
+// Calls repair_datasets() for each batch of the worker's datasets, and returns the first repair that it returns.
+std::optional<pb::JobStatus> repair_remaining_datasets(Context& context, const pb::NodeStatus& node) {
+  // That many names of kMaxNameSize bytes fit into the 256 KiB of a request.
+  constexpr int kMaxBatchSize = 1000;
+  const auto& names = node.remaining_datasets();
+  std::optional<pb::JobStatus> failed_repair;
+  for (int start = 0; start < names.size(); start += kMaxBatchSize) {
+    const int end = std::min(start + kMaxBatchSize, names.size());
+    std::optional<pb::JobStatus> repair = repair_datasets(context, {names.begin() + start, names.begin() + end});
+    if (!failed_repair) failed_repair = std::move(repair);
+  }
+  return failed_repair;
 }
 
 void retire_node(Context& context, const std::string& worker) {

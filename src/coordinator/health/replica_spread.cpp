@@ -107,7 +107,8 @@ bool has_draining_mirror(const pb::Manifest& manifest, const WorkerMap& workers)
         spread.add_replica(workers.at(replica.worker()), replica);
         has_draining_holder |= is_holder_draining(workers, replica);
       }
-      if (has_draining_holder && spread.domains.size() >= kMirrorCount && !is_shared_file(file)) return true;
+      if (!has_draining_holder || spread.domains.size() < kMirrorCount) continue;
+      if (manifest.has_mirrors() || !is_shared_file(file)) return true;
     }
   }
   return false;

@@ -163,6 +163,7 @@ class ImportJob final : public Job {
       return ingest_.start(std::exchange(manifest_, {}), std::move(sources_));
     }
     if (!is_shared()) sources_ = {};
+    manifest_.set_has_mirrors(request_.mode() == pb::ImportRequest::mirrored);
     commit_manifest(std::move(manifest_));
   }
 

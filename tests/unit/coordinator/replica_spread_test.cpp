@@ -1,5 +1,6 @@
 #include "coordinator/health/replica_spread.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "coordinator/jobs/shared_readers.h"
@@ -31,6 +32,11 @@ TEST(ReplicaSpreadTest, CtimesDistinguishMirrorsWithEqualInodes) {
 
 TEST(ReplicaSpreadTest, MirrorsOfRelease020WithEqualInodesAreDetected) {
   EXPECT_TRUE(is_drain_of_mirror_detected(/*ctime_step_ns=*/std::nullopt));
+}
+
+// An expected failure: release 0.4.1 has stored the same manifest for them as for a shared file.
+TEST(ReplicaSpreadTest, ClonedMirrorsOfRelease041AreDetected) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_drain_of_mirror_detected(/*ctime_step_ns=*/0)), "Actual: false");
 }
 
 // A file has replicas on three of four workers, the first of which drains. Its dataset has replica_count=kMirrorCount.
