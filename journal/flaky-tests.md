@@ -220,3 +220,5 @@ delays of up to 2 s before each command, polling without a pause, delays of up t
 | --- | --- | --- | --- |
 | `test_staged_files_do_not_return_after_a_power_loss` found no staged file | `wait_for_tasks`, which about 50 tests use, waited for a task's log line and then for the absence of a thread named `task`. The worker logs before that thread exists | With delayed thread starts, it returned early in 9 of 25 exports | It also waits until no thread of the worker is runnable: 0 of 25 |
 | `test_replacement_waits_for_the_space_that_a_put_has_reserved_in_one_rack`: the replacement was refused, once in two whole runs and in both delayed cases | The put's files take their space when they are created, however slow the disks are. The test passed only if it cancelled the put before the next heartbeat | `available_bytes=0`, once 0.18 s after `space_wait` | A proxy holds the put before its first allocation, as in `test_sort_reservations.py`. 6 of 6 delayed runs passed |
+| Any wait that polls with `Path.glob()` could end in `FileNotFoundError` | Python 3.11 does not skip a directory that a worker deletes during the search | Found by reading. 4 of 150 removals of a dataset when polling without a pause, and 0 of 150 at the usual interval | `conftest.py` treats such a directory as empty: 0 of 150 |
+| The tests of `test_thread_limits.py` could fail in `chown -R` | It covered the directories of running processes, which rename temporary files | Found by reading, and not reproduced | It covers only the stopped worker and the credentials |

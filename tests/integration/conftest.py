@@ -1,3 +1,4 @@
+import os
 import re
 import shutil
 from contextlib import ExitStack, contextmanager, nullcontext
@@ -12,6 +13,17 @@ from harness.program import BINARY  # noqa: E402
 
 # pytest deletes its own temporary directories after three further runs.
 FAILED_TEST_DIRECTORY = Path(BINARY).parent / "failed-tests"
+
+
+def scan_directory_if_present(path):
+    try:
+        return os.scandir(path)
+    except FileNotFoundError:
+        return nullcontext([])
+
+
+# In Python 3.11, Path.glob() raises FileNotFoundError if a worker deletes a directory that the search has listed.
+Path._scandir = scan_directory_if_present
 
 
 @contextmanager

@@ -24,11 +24,13 @@ def restart_as_unprivileged_user(cluster, worker_index):
     user_id = 60000 + os.getpid() % 4000
     setpriv = ["setpriv", f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups"]
     kill_limited_worker(cluster, worker_index)
-    subprocess.run(["chown", "-R", f"{user_id}:{user_id}", cluster.directory], check=True)
     entry = cluster.get_process("worker", worker_index)
+    directory = Path(entry["config"]).parent
+    # In the directory of a running process, chown could fail on a temporary file.
+    os.chown(cluster.directory, user_id, user_id)
+    subprocess.run(["chown", "-R", f"{user_id}:{user_id}", directory, cluster.directory / "credentials"], check=True)
     with open(entry["log"], "ab") as log:
         command = [*setpriv, BINARY, "worker", "--config", entry["config"]]
-        directory = Path(entry["config"]).parent
         pid = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log, start_new_session=True).pid
     path = cluster.directory / "cluster.json"
     table = json.loads(path.read_text())
