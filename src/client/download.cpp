@@ -286,19 +286,23 @@ record::Tally download_dataset(ApiClient& api, net::Transport& transport, const 
   refuse_imported_output(api, options.output_path, stop);
   Transfer transfer(transport);
   PinnedDataset dataset(api, transfer.get_context(), options.name, /*dataset_id=*/std::nullopt, stop);
-  DownloadOutput output(options.output_path);
-  // A lookup that finds nothing is reported too.
-  dataset.record_read(/*local_user=*/"", /*byte_count=*/0);
   std::uint64_t recorded_bytes = 0;
   const auto on_progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
     dataset.record_read(/*local_user=*/"", done_bytes - std::exchange(recorded_bytes, done_bytes));
     if (options.on_progress) options.on_progress(done_bytes, total_bytes);
   };
   transfer.start(dataset.get_manifest().header().record_size(), on_progress);
+  std::unique_ptr<DownloadOutput> output;
+  const auto download = [&](const std::stop_token& work_stop) {
+    // Opening a FIFO waits for its reader, so the lease must be renewed meanwhile.
+    output = std::make_unique<DownloadOutput>(options.output_path);
+    // A lookup that finds nothing is reported too.
+    dataset.record_read(/*local_user=*/"", /*byte_count=*/0);
+    Downloader(transfer, dataset, *output).download(options, work_stop);
+  };
   try {
     run_with_keep_alive(
-        [&](const std::stop_token& work_stop) { Downloader(transfer, dataset, output).download(options, work_stop); },
-        dataset.get_sources()->lease->get_renewal_interval(),
+        download, dataset.get_sources()->lease->get_renewal_interval(),
         [&](const std::stop_token& call_stop) { dataset.get_sources()->lease->renew(call_stop); }, stop);
   } catch (const storage::RemoteReplicaError& error) {
     throw Error(ErrorCode::kFailed, "{}", error.what());
@@ -308,7 +312,7 @@ record::Tally download_dataset(ApiClient& api, net::Transport& transport, const 
   dataset.get_sources()->lease->throw_if_refused();
   // The file may have been imported during the download.
   refuse_imported_output(api, options.output_path, stop);
-  output.commit();
+  output->commit();
   return transfer.get_tally();
 }
 

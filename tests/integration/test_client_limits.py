@@ -1,12 +1,14 @@
-"""Clients that reach their limit of threads."""
+"""Clients that reach their limit of threads, or wait for their output."""
 
 import os
 import subprocess
 
 import pytest
 
+from harness.api import Api
 from harness.program import BINARY, COMMAND_TIMEOUT_SECONDS, EXIT_FAILED
 from harness.records import make_records
+from harness.waiting import wait_until
 
 RECORDS = make_records(1000)
 
@@ -31,3 +33,20 @@ def test_put_that_cannot_start_its_transfer_ends_and_cancels_its_job(start_clust
         if len(states) == 2:
             break
     assert states == ["cancelled"] * 2
+
+
+def test_get_renews_its_lease_while_its_fifo_has_no_reader(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.configure("coordinator", 0, read_lease_ttl="30s")
+    cluster.restart("coordinator", 0)
+    cluster.put_bytes("data", RECORDS)
+    os.mkfifo(tmp_path / "fifo")
+    download = cluster.spawn("get", "data", tmp_path / "fifo")
+    try:
+        wait_until(lambda: any('"/v1/leases/' in series and count > 0
+                               for series, count in Api(cluster).get_metrics().items()), "the lease is renewed")
+        cluster.run("rm", "data")
+        assert (tmp_path / "fifo").read_bytes() == RECORDS
+        download.wait()
+    finally:
+        download.process.kill()

@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -71,3 +72,59 @@ def test_reader_behind_the_first_lookup_of_another_can_be_killed(start_cluster, 
             wait_until(lambda: "State:\tR" not in Path(f"/proc/{readers[-1].pid}/status").read_text(), "it waits")
         readers[1].kill()
         assert readers[1].wait(timeout=5) == -signal.SIGKILL
+
+
+def start_waiting_caller(statement, path):
+    """Runs a Python statement with `path` in sys.argv[1], and returns once its process sleeps."""
+    program = f"import os, signal, sys; signal.signal(signal.SIGUSR1, lambda *_: None); print(flush=True); {statement}"
+    caller = subprocess.Popen([sys.executable, "-c", program, path], stdout=subprocess.PIPE)
+    caller.stdout.readline()
+    wait_until(lambda: "State:\tR" not in Path(f"/proc/{caller.pid}/status").read_text(), "the caller waits")
+    return caller
+
+
+def start_cluster_with_long_retries(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.put_bytes("data", make_records(10))
+    cluster.client_config.write_text('retry_timeout = "1h"\n' + cluster.client_config.read_text())
+    return cluster
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="creates a PID namespace")
+@pytest.mark.parametrize("signal_number", [signal.SIGUSR1, pytest.param(signal.SIGKILL, marks=pytest.mark.xfail(
+    strict=False, raises=subprocess.TimeoutExpired, reason="the mount cannot see which signal is pending"))],
+    ids=["handled", "fatal"])
+def test_caller_outside_the_pid_namespace_is_interrupted_only_to_terminate(start_cluster, tmp_path, signal_number):
+    cluster = start_cluster_with_long_retries(start_cluster)
+    command = ["unshare", "--pid", "--kill-child", BINARY, "mount", tmp_path, "--cluster", cluster.client_config]
+    mount = subprocess.Popen(command, stdout=subprocess.PIPE)
+    try:
+        assert mount.stdout.readline().startswith(b"mounted")
+        assert (tmp_path / "data").exists()
+        cluster.kill("coordinator", 0)
+        caller = start_waiting_caller("print(os.path.exists(sys.argv[1]))", tmp_path / "data")
+        caller.send_signal(signal_number)
+        if signal_number == signal.SIGKILL:
+            assert caller.wait(timeout=3) == -signal.SIGKILL
+            return
+        # The mount looks for signals twice per second.
+        time.sleep(2)
+        cluster.start()
+        assert caller.communicate(timeout=COMMAND_TIMEOUT_SECONDS)[0] == b"True\n"
+    finally:
+        mount.kill()
+        mount.wait()
+        subprocess.run(["fusermount3", "-uzq", tmp_path])
+
+
+def test_requests_that_wait_for_a_leader_delay_no_read(start_cluster, tmp_path):
+    cluster = start_cluster_with_long_retries(start_cluster)
+    with mount_cluster(cluster, tmp_path) as mount, open(mount / "data/part-0000000.dat", "rb") as file:
+        cluster.kill("coordinator", 0)
+        try:
+            callers = [start_waiting_caller("os.listdir(sys.argv[1])", mount) for _ in range(40)]
+            reader = subprocess.Popen(["head", "--bytes=100"], stdin=file, stdout=subprocess.PIPE)
+            assert reader.communicate(timeout=60)[0] == make_records(10)[:100]
+        finally:
+            cluster.start()
+        assert [caller.wait(timeout=COMMAND_TIMEOUT_SECONDS) for caller in callers] == [0] * len(callers)

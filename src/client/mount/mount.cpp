@@ -22,7 +22,7 @@ namespace {
 
 static_assert(kRootInode == FUSE_ROOT_ID);
 
-// The most requests that are served at once.
+// The most reads, and the most other requests, that are served at once.
 constexpr int kThreadCount = 32;
 constexpr Seconds kTickInterval{0.5};
 constexpr Seconds kMaxConnectionIdleTime{0.1};
@@ -36,8 +36,10 @@ struct MountState {
   const MountOptions& options;
   std::stop_token stop;
   PendingRequests requests = {};
-  // Whatever may block runs here, in the order of arrival. A ThreadPool would start a thread for each request.
-  asio::thread_pool threads{kThreadCount};
+  // Whatever may block runs on these, in the order of arrival. A ThreadPool would start a thread for each request.
+  // Reads have their own, because the other requests wait for a leader.
+  asio::thread_pool read_threads{kThreadCount};
+  asio::thread_pool metadata_threads{kThreadCount};
 };
 
 struct stat make_attributes(const MountOptions& options, const TreeEntry& entry) {
@@ -89,10 +91,10 @@ void serve_call(const Call& call, Handler handler) {
   }
 }
 
-// Like serve_call(), on the thread pool.
+// Like serve_call(), on one of `threads`.
 template <typename Handler>
-void post_call(const Call& call, Handler handler) {
-  asio::post(call.state.threads, [=] { serve_call(call, handler); });
+void post_call(const Call& call, asio::thread_pool MountState::*threads, Handler handler) {
+  asio::post(call.state.*threads, [=] { serve_call(call, handler); });
 }
 
 // Returns the number of a user who has no name.
@@ -105,7 +107,7 @@ std::string find_user_name(uid_t user_id) {
 }
 
 void handle_lookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
-  post_call(Call(request), [=, entry_name = std::string(name)](const Call& call) {
+  post_call(Call(request), &MountState::metadata_threads, [=, entry_name = std::string(name)](const Call& call) {
     const TreeEntry entry = call.state.tree.look_up(directory, entry_name, call.caller.pid);
     const fuse_entry_param reply{.ino = entry.inode,
                                  .attr = make_attributes(call.state.options, entry),
@@ -123,7 +125,7 @@ void handle_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file
 }
 
 void handle_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
-  post_call(Call(request), [=](const Call& call) {
+  post_call(Call(request), &MountState::metadata_threads, [=](const Call& call) {
     const OpenedEntry entry = call.state.tree.open_handle(inode, find_user_name(call.caller.uid));
     fuse_file_info file{};
     file.fh = entry.handle;
@@ -143,7 +145,7 @@ void handle_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* fi
 void handle_read(fuse_req_t request, fuse_ino_t /*inode*/, std::size_t size, off_t offset, fuse_file_info* file) {
   serve_call(Call(request), [&](const Call& received_call) {
     const StreamPool::PendingRead read = received_call.state.tree.start_read(file->fh, offset, size);
-    post_call(received_call, [=](const Call& call) {
+    post_call(received_call, &MountState::read_threads, [=](const Call& call) {
       thread_local std::vector<char> buffer;
       buffer.resize(std::max(buffer.size(), size));
       call.send_reply(fuse_reply_buf, buffer.data(), read(std::as_writable_bytes(std::span(buffer)), call.state.stop));
@@ -173,7 +175,7 @@ void handle_readdir(fuse_req_t request, fuse_ino_t /*inode*/, std::size_t size, 
   serve_call(Call(request), [&](const Call& received_call) {
     if (offset > 0 || !received_call.state.tree.has_outdated_entries(handle))
       return send_entries(received_call, handle, size, offset);
-    post_call(received_call, [=](const Call& call) {
+    post_call(received_call, &MountState::metadata_threads, [=](const Call& call) {
       call.state.tree.refresh_entries(handle);
       send_entries(call, handle, size, offset);
     });
@@ -196,7 +198,8 @@ class Session {
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session() {
-    state_.threads.join();
+    state_.read_threads.join();
+    state_.metadata_threads.join();
     fuse_session_unmount(session_.get());
   }
 

@@ -12,11 +12,11 @@ namespace {
 constexpr std::uint64_t kTerminationMask = 1U << (SIGKILL - 1) | 1U << (SIGINT - 1) | 1U << (SIGTERM - 1);
 constexpr std::size_t kMaskDigitCount = 16;
 
-// Returns all signals if `status` lacks `field`, as for a thread that /proc hides.
+// Returns no signal if `status` lacks `field`, as for a thread that /proc hides.
 std::uint64_t parse_signal_mask(std::string_view status, std::string_view field) {
   const std::size_t index = status.find(field);
-  if (index == std::string_view::npos) return UINT64_MAX;
-  return parse_hex_number(status.substr(index + field.size(), kMaskDigitCount)).value_or(UINT64_MAX);
+  if (index == std::string_view::npos) return 0;
+  return parse_hex_number(status.substr(index + field.size(), kMaskDigitCount)).value_or(0);
 }
 
 bool has_termination_signal(pid_t thread_id) {

@@ -19,8 +19,8 @@ class PendingRequests {
   // Returns the request, which the caller must answer, or null if it has been answered.
   fuse_req_t take_request(std::uint64_t request_id);
 
-  // Answers with EINTR where the process has been told to terminate. Other signals interrupt nothing, because many
-  // programs take a failed stat() or opendir() for a missing file. Call it periodically.
+  // Answers with EINTR where /proc shows that the process has been told to terminate. Other signals interrupt nothing,
+  // because many programs take a failed stat() or opendir() for a missing file. Call it periodically.
   void interrupt_terminated_callers();
 
  private:
