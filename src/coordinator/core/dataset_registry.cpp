@@ -1,5 +1,6 @@
 #include "coordinator/core/dataset_registry.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "coordinator/health/racks.h"
@@ -10,6 +11,9 @@
 
 namespace pipesort::coordinator {
 namespace {
+
+// Each confirmation takes a thread on the holders, outside of any memory budget.
+constexpr std::ptrdiff_t kMaxRunningConfirmationCount = 128;
 
 // `dataset` is the registry's own pointer.
 bool has_outdated_reader(const std::shared_ptr<Dataset>& dataset) {
@@ -284,6 +288,9 @@ void DatasetRegistry::stage_unpinned_deletions() {
 }
 
 void DatasetRegistry::stage_surplus_deletions() {
+  std::ptrdiff_t running_count = std::ranges::count_if(confirmations_, [](const auto& entry) {
+    return entry.second.confirmation && entry.second.confirmation->is_running();
+  });
   for (auto& [dataset_id, surplus] : surplus_replicas_) {
     const std::shared_ptr<Dataset>& dataset = datasets_.at(dataset_id);
     surplus.remove_outdated_files(*dataset, membership_);
@@ -308,8 +315,13 @@ void DatasetRegistry::stage_surplus_deletions() {
         for (const std::uint64_t file_id : file_ids) surplus.mark_discarded(disk, file_id);
       }
     } else if (!pending.confirmation || pending.confirmation->has_failed()) {
+      if (running_count >= kMaxRunningConfirmationCount) {
+        pending.confirmation.reset();
+        continue;
+      }
       if (may_delete) pending.deletable_files = surplus.list_deletable_files(*dataset, membership_);
       start_confirmation(*dataset, pending);
+      if (pending.confirmation && pending.confirmation->is_running()) ++running_count;
     }
   }
 }

@@ -28,6 +28,7 @@ class ReplicaConfirmation {
   bool has_succeeded() const { return task_ids_.empty() && !has_failed(); }
   // It can no longer succeed.
   bool has_failed() const;
+  bool is_running() const { return !task_ids_.empty() && !has_failed(); }
 
  private:
   void start_next_task(const std::string& worker);

@@ -228,6 +228,24 @@ TEST_F(DatasetLifecycleTest, PreemptedSortDoesNotKeepTheReplicasThatARepairHasRe
   EXPECT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
 }
 
+TEST_F(DatasetLifecycleTest, SurplusFilesOfManyDatasetsAreConfirmedInBatches) {
+  constexpr int kDatasetCount = 400;
+  constexpr std::size_t kMaxTaskCount = 128;
+  for (int index = 0; index < kDatasetCount; ++index)
+    cluster_.run_job(make_generate_request(fmt::format("small-{}", index), /*record_count=*/4, /*replica_count=*/3));
+  cluster_.stop_worker(0);
+  cluster_.run_for(2 * kFailureTimeoutSeconds);
+  pb::JobRequest repair;
+  repair.mutable_repair();
+  ASSERT_EQ(cluster_.run_job(repair).state(), pb::JobStatus::succeeded);
+  cluster_.get_worker(1).is_hung = true;
+  cluster_.restart_worker(0);
+  cluster_.run_for(1);
+  EXPECT_EQ(cluster_.get_worker(1).count_tasks(), kMaxTaskCount);
+  cluster_.get_worker(1).is_hung = false;
+  cluster_.run_until("the surplus files are deleted", [&] { return cluster_.get_worker(0).count_files() == 0; });
+}
+
 TEST_F(DatasetLifecycleTest, HealthOfOlderLargeDatasetsIsUpdatedInTheBackground) {
   catalog::CatalogEntries entries = cluster_.store.entries;
   for (const std::int64_t night : {1, 2}) {
