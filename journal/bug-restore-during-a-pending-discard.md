@@ -18,3 +18,7 @@ manifest of that time has listed.
 **Cost.** A map entry for each file that awaits its deletion.
 
 **Tests.** `DatasetCommandsTest`. The tester's script passes with the fix, with parity and with one replica.
+
+**After a failover.** The same tester showed that a new leader listed such files again when it had lost another worker. 51 of 60
+datasets then stayed `healthy` with one copy. With the fix, the leader still lists them, but their confirmation fails.
+That script passes too, with small and with large datasets.
