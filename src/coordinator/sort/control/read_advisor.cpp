@@ -28,12 +28,6 @@ struct MemberDisk {
   double bytes_per_second = 0;
 };
 
-DiskIdSet list_slow_disks(const pb::ReadAdvice& advice) {
-  DiskIdSet disks;
-  for (const pb::SlowDisk& disk : advice.slow_disks()) disks.emplace(disk.worker(), disk.disk_index());
-  return disks;
-}
-
 }  // namespace
 
 std::vector<double> list_disk_rates(const RoundMembers& members, std::uint32_t member_index, const WorkerMap& workers) {
@@ -104,6 +98,7 @@ void ReadAdvisor::compare_disks() {
     idle_count += std::ranges::count(members_.get_progress(index).backlogs(), 0U, &pb::DiskBacklog::first_read_bytes);
   }
   pb::ReadAdvice& advice = advice_.common = {};
+  advice_.slow_disk_rates.clear();
   advice.set_typical_bytes_per_second(find_typical_rate(rates));
   if (advice.typical_bytes_per_second() == 0) return;
 
@@ -125,6 +120,7 @@ void ReadAdvisor::compare_disks() {
     pb::SlowDisk& slow_disk = *advice.add_slow_disks();
     slow_disk.set_worker(members_.get_name(disk.member_index));
     slow_disk.set_disk_index(disk.disk_index);
+    advice_.slow_disk_rates[{slow_disk.worker(), disk.disk_index}] = disk.bytes_per_second;
   }
   advice.set_has_idle_disks(2 * idle_count > disks.size());
   advice.set_has_idle_columns(has_idle_columns());
@@ -181,6 +177,18 @@ void ReadAdvisor::weigh_second_reads() {
   }
 }
 
+// Members read from the replica that comes later in the list, so they would wait for a hung disk that stays behind a
+// working one. Disks with similar rates swap their positions all the time, which is not worth a message.
+bool ReadAdvisor::are_sent_slow_disks_outdated() const {
+  double max_rate = 0;
+  for (const pb::SlowDisk& disk : sent_advice_.common.slow_disks()) {
+    const auto entry = advice_.slow_disk_rates.find({disk.worker(), disk.disk_index()});
+    if (entry == advice_.slow_disk_rates.end() || is_slow(entry->second, max_rate)) return true;
+    max_rate = std::max(max_rate, entry->second);
+  }
+  return advice_.slow_disk_rates.size() != sent_advice_.slow_disk_rates.size();
+}
+
 bool ReadAdvisor::is_update_due(double seconds) const {
   if (seconds < sent_seconds_ + kMinAdviceIntervalSeconds) return false;
   const pb::ReadAdvice& advice = advice_.common;
@@ -194,7 +202,7 @@ bool ReadAdvisor::is_update_due(double seconds) const {
          differ(advice.column_bytes_per_second(), sent.column_bytes_per_second()) ||
          differ(advice.low_bytes_per_second(), sent.low_bytes_per_second()) ||
          advice.has_idle_disks() != sent.has_idle_disks() || advice.has_idle_columns() != sent.has_idle_columns() ||
-         list_slow_disks(advice) != list_slow_disks(sent) ||
+         are_sent_slow_disks_outdated() ||
          !std::ranges::equal(advice_.reread_weights, sent_advice_.reread_weights, are_similar);
 }
 

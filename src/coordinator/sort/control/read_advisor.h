@@ -35,10 +35,13 @@ class ReadAdvisor {
     pb::ReadAdvice common;
     // By member and disk. Empty unless the round reads input twice.
     std::vector<std::vector<double>> reread_weights;
+    // The bytes per second by which common.slow_disks() is ordered.
+    std::map<DiskId, double> slow_disk_rates;
   };
 
   void compare_disks();
   bool has_idle_columns() const;
+  bool are_sent_slow_disks_outdated() const;
   void weigh_second_reads();
 
   const SortParameters& parameters_;
