@@ -38,6 +38,7 @@ bool Leadership::is_valid() const {
 
 void Leadership::renew_until_expired(const std::stop_token& stop) {
   while (sleep_unless_stopped(Seconds(ttl_) / kRenewalsPerTtl, stop) && is_valid()) {
+    wait_for_log_writes();
     const Clock::time_point start = Clock::now();
     try {
       // etcd 3.4 can report the renewal of a revoked lease as successful, so the key is checked too.

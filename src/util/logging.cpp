@@ -84,6 +84,9 @@ void log_at_any_level(std::string_view message) {
   for (const spdlog::sink_ptr& sink : spdlog::default_logger()->sinks()) sink->log(entry);
 }
 
+// A sink has one mutex for its writes and flushes.
+void wait_for_log_writes() { spdlog::default_logger()->flush(); }
+
 std::string quote_log_value(std::string_view text) { return format_json(Json(text)); }
 
 std::string format_log_members(std::string_view message) {

@@ -17,6 +17,10 @@ void configure_logging(const std::string& process_name, const std::string& level
 // Logs `message` with level info, whatever level is configured.
 void log_at_any_level(std::string_view message);
 
+// Blocks while another thread's write to the log does, as when the reader of stderr has stalled. That thread may hold
+// any lock or task, so a process calls this before each heartbeat, and is then replaced like a paused one.
+void wait_for_log_writes();
+
 // Returns `text` as a JSON string literal, for a field value that may contain spaces or control characters.
 std::string quote_log_value(std::string_view text);
 

@@ -122,6 +122,7 @@ std::optional<std::string> ControlLink::apply_message(const std::string& address
 }
 
 void ControlLink::send_heartbeat(net::Channel& channel, bool is_periodic) {
+  wait_for_log_writes();
   pb::WorkerMessage message;
   pb::Heartbeat& heartbeat = *message.mutable_heartbeat() = handler_.create_heartbeat(is_periodic);
   heartbeat.set_delay_seconds(static_cast<float>(transport_.get_delay_monitor().get_local_delay().count()));

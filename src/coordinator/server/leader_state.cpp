@@ -12,9 +12,17 @@ void LeaderState::attach(Coordinator& coordinator, const catalog::Leadership& le
 }
 
 void LeaderState::detach() {
-  is_attached_ = false;
+  {
+    const MutexLock lock(detach_mutex_);
+    is_attached_ = false;
+  }
   const MutexLock lock(mutex_);
   state_changed_.notify_all();
+}
+
+bool LeaderState::is_leader() const {
+  const MutexLock lock(detach_mutex_);
+  return is_attached_ && leadership_->is_valid();
 }
 
 void LeaderState::discard_coordinator(const std::exception& error) {
@@ -36,7 +44,7 @@ void LeaderState::check_imports(ImportCheckScope scope) {
 }
 
 Coordinator& LeaderState::get_coordinator() const {
-  if (!is_attached_ || !leadership_->is_valid()) throw UnavailableError("this coordinator is not the leader");
+  if (!is_leader()) throw UnavailableError("this coordinator is not the leader");
   return *coordinator_;
 }
 

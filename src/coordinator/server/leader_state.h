@@ -21,8 +21,8 @@ class LeaderState {
   // Waits for the call in progress, and wakes the waiting threads.
   void detach();
 
-  // Does not wait for the call in progress.
-  bool is_leader() const { return is_attached_; }
+  // Does not wait for the call in progress, which may block beyond the end of the lease.
+  bool is_leader() const;
 
   // Returns the result of invoking `function` on the state machine, with exclusive access. Throws UnavailableError if
   // this process does not lead, or stops leading during the call, and passes on any Error.
@@ -58,6 +58,8 @@ class LeaderState {
   [[noreturn]] void discard_coordinator(const std::exception& error);
 
   Mutex mutex_;
+  // Keeps detach() from returning while is_leader() uses leadership_.
+  mutable Mutex detach_mutex_;
   std::condition_variable state_changed_;
   std::atomic<bool> is_attached_ = false;
   Coordinator* coordinator_ GUARDED_BY(mutex_) = nullptr;
