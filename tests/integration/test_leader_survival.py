@@ -1,11 +1,15 @@
-"""No request or job makes the leaders step down."""
+"""No request or job makes the leaders step down, and a leader that can take no request does not stay."""
 
 import resource
+import socket
+from pathlib import Path
 
 import pytest
-from harness.api import Api
+from harness.api import Api, wait_for_leader
+from harness.dead_connections import duplicate_sockets
 from harness.program import EXIT_FAILED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
+from harness.waiting import wait_until
 
 RECORDS = make_records(30_000)
 MAX_RECORD_COUNT = 2**48
@@ -62,3 +66,19 @@ def test_worker_is_removed_only_after_the_jobs_that_have_used_it(cluster):
     cluster.run("wait", "sort")
     cluster.run("nodes", "remove", "worker-2", "--force")
     assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
+
+
+def test_standby_replaces_a_leader_whose_accept_has_failed(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, coordinators=2)
+    leader_index = wait_for_leader(cluster)
+    leader = cluster.get_process("coordinator", leader_index)
+    host, port = leader["address"].rsplit(":", 1)
+    for connection in duplicate_sockets(leader):
+        is_listening = connection.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN)
+        if is_listening and connection.getsockname() == (host, int(port)):
+            # accept() then fails with EINVAL.
+            connection.shutdown(socket.SHUT_RDWR)
+            break
+    wait_until(lambda: not cluster.is_running("coordinator", leader_index), "the leader has exited")
+    assert '"api_accept_failed","error":"Invalid argument"' in Path(leader["log"]).read_text()
+    cluster.run("generate", "later", "--records", 1000)

@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include <array>
+#include <cstdlib>
 #include <optional>
 #include <span>
 
@@ -12,9 +13,17 @@
 #include "util/clock.h"
 #include "util/error.h"
 #include "util/file_descriptor.h"
+#include "util/logging.h"
 
 namespace pipesort::coordinator {
 namespace {
+
+// cpp-httplib closes the listening socket after any error of accept() but EMFILE. A leader without its API would keep
+// its lease. The process has no state outside the catalog, so it ends as in a crash.
+[[noreturn]] void exit_after_failed_accept() {
+  spdlog::error("api_accept_failed error={}", quote_log_value(std::generic_category().message(errno)));
+  std::_Exit(EXIT_FAILURE);
+}
 
 // Returns an empty string if the connection has been reset.
 std::string get_peer_host(int descriptor) {
@@ -129,7 +138,11 @@ BoundedHttpServer::BoundedHttpServer(const net::Credentials& credentials, bool u
                                      std::function<bool(const httplib::Request&)> is_authenticated)
     : is_authenticated_(std::move(is_authenticated)) {
   new_task_queue = [this, max_connection_count] {
-    return new ConnectionThreads(max_connection_count, [this] { anonymous_connections_.shut_down_overdue_sockets(); });
+    return new ConnectionThreads(
+        max_connection_count, [this] { anonymous_connections_.shut_down_overdue_sockets(); },
+        [this] {
+          if (svr_sock_ != INVALID_SOCKET) exit_after_failed_accept();
+        });
   };
   if (!uses_tls) return;
   tls_context_.reset(SSL_CTX_new(TLS_server_method()));

@@ -13,9 +13,12 @@ namespace pipesort::coordinator {
 // exhaust. Only the accepting thread may call the methods.
 class ConnectionThreads final : public httplib::TaskQueue {
  public:
-  ConnectionThreads(std::size_t max_thread_count, std::function<void()> on_exhaustion)
+  // `on_shutdown` runs when the server has stopped accepting, before the wait for its connections.
+  ConnectionThreads(std::size_t max_thread_count, std::function<void()> on_exhaustion,
+                    std::function<void()> on_shutdown)
       : max_thread_count_(max_thread_count),
         on_exhaustion_(std::move(on_exhaustion)),
+        on_shutdown_(std::move(on_shutdown)),
         threads_(max_thread_count, kIdleTimeout) {}
 
   // Blocks while all threads are busy, which leaves further connections in the listen backlog. Meanwhile it calls
@@ -30,7 +33,10 @@ class ConnectionThreads final : public httplib::TaskQueue {
     });
   }
 
-  void shutdown() override { threads_.shut_down(); }
+  void shutdown() override {
+    on_shutdown_();
+    threads_.shut_down();
+  }
 
  private:
   // A new thread for each connection raises the peak memory; see journal/http-api.md.
@@ -48,6 +54,7 @@ class ConnectionThreads final : public httplib::TaskQueue {
 
   const std::size_t max_thread_count_;
   const std::function<void()> on_exhaustion_;
+  const std::function<void()> on_shutdown_;
   Mutex mutex_;
   std::condition_variable connection_ended_;
   std::size_t connection_count_ GUARDED_BY(mutex_) = 0;
