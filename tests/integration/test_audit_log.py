@@ -1,6 +1,8 @@
 """The audit log describes denied requests, and keeps a record of reads and changes through a crash."""
 
 import http.client
+import socket
+import struct
 
 import pytest
 
@@ -43,3 +45,20 @@ def test_submission_that_is_denied_by_role_is_logged_with_its_datasets(cluster):
     NamedClient(cluster, "reader", "viewer").run("sort", "input", "output", expected_exit_code=EXIT_REFUSED)
     [event] = list_audit_events(cluster, client="viewer", action="submit_job")
     assert (event["outcome"], event.get("datasets")) == ("denied", "input output")
+
+
+def test_request_on_a_reset_connection_is_logged_with_its_address(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.configure("coordinator", 0, election_timeout="60s")
+    cluster.restart("coordinator", 0)
+    cluster.run("generate", "input", "--records", 10)
+    api = Api(cluster)
+    cluster.pause("coordinator", 0)
+    connection = http.client.HTTPConnection(api.address)
+    connection.request("DELETE", "/v1/datasets/input", headers={"Authorization": f"Bearer {api.token}"})
+    host = connection.sock.getsockname()[0]
+    connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    connection.close()
+    cluster.resume("coordinator", 0)
+    events = wait_until(lambda: list_audit_events(cluster, action="remove_dataset"), "the request is logged")
+    assert {event["address"] for event in events} == {host}

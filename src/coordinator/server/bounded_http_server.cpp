@@ -25,12 +25,14 @@ namespace {
   std::_Exit(EXIT_FAILURE);
 }
 
-// Returns an empty string if the connection has been reset.
+// Unlike getpeername(), SO_PEERNAME works after a reset, which can follow a request that is still applied. It needs the
+// exact size of an address.
 std::string get_peer_host(int descriptor) {
   sockaddr_storage address{};
   socklen_t size = sizeof address;
   std::array<char, NI_MAXHOST> host{};
-  if (::getpeername(descriptor, reinterpret_cast<sockaddr*>(&address), &size) == 0) {
+  if (::getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+      ::getsockopt(descriptor, SOL_SOCKET, SO_PEERNAME, &address, &size) == 0) {
     ::getnameinfo(reinterpret_cast<sockaddr*>(&address), size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
   }
   return host.data();
