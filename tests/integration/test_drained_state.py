@@ -2,12 +2,13 @@
 
 import json
 import shutil
+import signal
 
 import pytest
 from harness.api_proxy import run_api_proxy
 from harness.disk_images import use_disk_images
 from harness.exports import restart_with_permission_checks
-from harness.program import EXIT_FAILED, EXIT_REFUSED, run_pipesort
+from harness.program import EXIT_FAILED, EXIT_REFUSED, EXIT_UNAVAILABLE, run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
 from harness.stored_files import (
     acquire_lease,
@@ -123,6 +124,16 @@ def test_retirement_waits_for_a_reader_of_imported_files(cluster):
     assert cluster.list_nodes()["worker-0"]["state"] == "draining"
     release_lease()
     retirement.wait()
+
+
+def test_interrupt_ends_a_retirement_that_waits_for_a_reader(cluster):
+    cluster.write_import_file(0, 0, "part", RECORDS)
+    cluster.run("import", "data", "--glob", "part")
+    # The lease keeps the worker draining.
+    acquire_lease(cluster)
+    retirement = spawn_waiting_retirement(cluster, "worker-0", "files of [data]")
+    retirement.process.send_signal(signal.SIGTERM)
+    assert "worker-0 keeps draining" in retirement.wait(expected_exit_code=EXIT_UNAVAILABLE).stderr
 
 
 def test_crashed_worker_is_not_drained(start_cluster):

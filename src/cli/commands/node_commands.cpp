@@ -97,6 +97,9 @@ void retire_node(Context& context, const std::string& worker) {
   std::optional<int> repaired_job_count;
   std::optional<pb::JobStatus> failed_repair;
   for (std::string reported_message;; sleep_for(kPollInterval, {})) {
+    // Until follow_job() has installed the handler, a signal ends the process.
+    if (repaired_job_count && context.get_stop_token().stop_requested())
+      throw UnavailableError("interrupted; worker {} keeps draining until `nodes undrain`", worker);
     const pb::NodeStatus node = get_node_status(context, worker);
     // Each job that has ended since the latest repair may have published files on the worker.
     if (!node.remaining_datasets().empty() && repaired_job_count != node.remaining_jobs_size()) {
