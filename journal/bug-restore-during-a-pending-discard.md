@@ -22,3 +22,22 @@ manifest of that time has listed.
 **After a failover.** The same tester showed that a new leader listed such files again when it had lost another worker. 51 of 60
 datasets then stayed `healthy` with one copy. With the fix, the leader still lists them, but their confirmation fails.
 That script passes too, with small and with large datasets.
+
+## Deleted replicas stayed healthy after the restore
+
+**Found by.** An independent tester of the fix, which is a model.
+
+**Symptom.** If the holder of the moved copies was down, or after `rm`, the restored datasets stayed `healthy` with one copy or none.
+
+**Cause.** The inventory listed the files of pending commands, and nothing reported their deletion. Only a surplus replica
+made the leader confirm them.
+
+**Fix.** When a disk has applied the last command of a previous catalog, the worker sends its inventory again, as for a disk that
+returns. It does so only if that disk has applied a command since the registration. A failover sends none.
+
+**Cost.** After a restore, one more inventory for each such disk.
+
+**Open.** The files count in `ls` until their disk has applied all of those commands, which is an expected failure.
+Omitting them from the inventory would let `nodes retire` end before their deletion.
+
+**Tests.** test_restore_with_pending_commands.py, and `InventoryIsRepeatedOnlyForAnUnreportedCommandOfAnotherCatalog`.

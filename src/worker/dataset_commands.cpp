@@ -8,8 +8,12 @@
 namespace pipesort::worker {
 
 DatasetCommands::DatasetCommands(storage::FileStore& store, storage::PeerService& peer_service,
-                                 std::function<void(std::uint64_t)> on_settled)
-    : store_(store), peer_service_(peer_service), on_settled_(std::move(on_settled)) {
+                                 std::function<void(std::uint64_t)> on_settled,
+                                 std::function<void()> on_inventory_outdated)
+    : store_(store),
+      peer_service_(peer_service),
+      on_settled_(std::move(on_settled)),
+      on_inventory_outdated_(std::move(on_inventory_outdated)) {
   while (disk_threads_.size() < store.get_disks().get_disk_count()) disk_threads_.emplace_back(1);
 }
 
@@ -32,6 +36,7 @@ void DatasetCommands::submit_command(const pb::DatasetCommand& command) {
     post_to_disk(index, [this, pending, index, is_awaited, is_discard](const std::stop_token& stop) {
       const bool has_succeeded = !stop.stop_requested() && apply_to_disk(*pending, index, stop);
       if (is_discard) store_.get_directory(index).remove_pending_discard(pending->message, pending->arrival_time);
+      mark_disk_changed(index);
       if (is_awaited) finish_part(*pending, has_succeeded);
     });
   }
@@ -43,7 +48,23 @@ void DatasetCommands::set_catalog_id(std::uint64_t catalog_id) {
   const MutexLock lock(mutex_);
   if (std::exchange(catalog_id_, catalog_id) == catalog_id) return;
   for (std::uint32_t index = 0; index < disk_threads_.size(); ++index)
-    post_to_disk(index, [this, index](const std::stop_token&) { store_.get_directory(index).forget_deletions(); });
+    post_to_disk(index, [this, index](const std::stop_token&) { finish_previous_catalog(index); });
+}
+
+void DatasetCommands::begin_registration() {
+  const MutexLock lock(mutex_);
+  changed_disk_indexes_.clear();
+}
+
+void DatasetCommands::mark_disk_changed(std::uint32_t disk_index) {
+  const MutexLock lock(mutex_);
+  changed_disk_indexes_.insert(disk_index);
+}
+
+void DatasetCommands::finish_previous_catalog(std::uint32_t disk_index) {
+  store_.get_directory(disk_index).forget_deletions();
+  const MutexLock lock(mutex_);
+  if (changed_disk_indexes_.contains(disk_index)) on_inventory_outdated_();
 }
 
 bool DatasetCommands::has_pending_publication(std::uint64_t dataset_id) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "storage/peer_service.h"
 #include "util/concurrency/thread_pool.h"
@@ -13,14 +14,19 @@ class DatasetCommands {
  public:
   // `on_settled` gets the dataset ID of each command that all usable disks have applied, in the order of the commands.
   // One that fails is not settled, so the coordinator repeats it after the next registration.
+  // `on_inventory_outdated` is called when a disk has applied the last command of a previous catalog, unless the
+  // latest registration already shows its effect.
   DatasetCommands(storage::FileStore& store, storage::PeerService& peer_service,
-                  std::function<void(std::uint64_t dataset_id)> on_settled);
+                  std::function<void(std::uint64_t dataset_id)> on_settled,
+                  std::function<void()> on_inventory_outdated);
 
   // Does not block.
   void submit_command(const pb::DatasetCommand& command);
   // A catalog with a new ID may have been restored with datasets that the previous one has deleted, so the disks accept
   // writes to them again once the earlier commands are done.
   void set_catalog_id(std::uint64_t catalog_id);
+  // Must precede the listing of the files for a registration.
+  void begin_registration();
 
   // Runs `function` between two commands of the disk.
   void post_to_disk(std::size_t disk_index, ThreadPool::Function function) {
@@ -39,14 +45,19 @@ class DatasetCommands {
   bool has_pending_publication(std::uint64_t dataset_id) const REQUIRES(mutex_);
   // Returns false after an error.
   bool apply_to_disk(const PendingCommand& command, std::uint32_t disk_index, const std::stop_token& stop);
+  void mark_disk_changed(std::uint32_t disk_index);
+  void finish_previous_catalog(std::uint32_t disk_index);
   void finish_part(PendingCommand& command, bool has_succeeded);
 
   storage::FileStore& store_;
   storage::PeerService& peer_service_;
   const std::function<void(std::uint64_t)> on_settled_;
+  const std::function<void()> on_inventory_outdated_;
   Mutex mutex_;
   std::deque<std::shared_ptr<PendingCommand>> pending_commands_ GUARDED_BY(mutex_);
   std::uint64_t catalog_id_ GUARDED_BY(mutex_) = 0;
+  // The disks that have applied a command since begin_registration().
+  std::set<std::uint32_t> changed_disk_indexes_ GUARDED_BY(mutex_);
   std::deque<ThreadPool> disk_threads_;
 };
 

@@ -74,6 +74,7 @@ pb::Registration WorkerNode::create_registration() {
   registration.set_rack(config_.rack);
   registration.set_host(config_.host_name);
   *registration.mutable_hardware() = hardware_.get_hardware();
+  commands_.begin_registration();
   fill_inventory(registration);
   tasks_.collect_reports(TaskTable::ReportScope::kAll, *registration.mutable_tasks());
   return registration;
@@ -95,7 +96,7 @@ pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
     const MutexLock lock(mutex_);
     for (const std::uint64_t id : std::exchange(settled_dataset_ids_, {})) heartbeat.add_settled_dataset_ids(id);
     if (std::exchange(has_new_hardware_, false)) *heartbeat.mutable_hardware() = hardware_.get_hardware();
-    if (std::exchange(has_new_disk_, false)) fill_inventory(*heartbeat.mutable_inventory());
+    if (std::exchange(is_inventory_outdated_, false)) fill_inventory(*heartbeat.mutable_inventory());
   }
   list_disk_statuses(*heartbeat.mutable_disks());
   for (pb::DamagedFile& file : store_.take_newly_damaged_files()) *heartbeat.add_damaged_files() = std::move(file);
@@ -126,7 +127,7 @@ void WorkerNode::attach_disk(std::size_t disk_index) {
   if (!identities_.try_attach_disk(disk_index, [&] { store_.get_directory(disk_index).scan(); })) return;
   hardware_.add_disk(disk_index);
   const MutexLock lock(mutex_);
-  has_new_disk_ = has_new_hardware_ = true;
+  is_inventory_outdated_ = has_new_hardware_ = true;
   link_.request_heartbeat();
 }
 
@@ -183,6 +184,12 @@ WorkerContext WorkerNode::create_context(Seconds failure_timeout) {
 void WorkerNode::report_settled_command(std::uint64_t dataset_id) {
   const MutexLock lock(mutex_);
   settled_dataset_ids_.push_back(dataset_id);
+  link_.request_heartbeat();
+}
+
+void WorkerNode::report_outdated_inventory() {
+  const MutexLock lock(mutex_);
+  is_inventory_outdated_ = true;
   link_.request_heartbeat();
 }
 

@@ -1,5 +1,6 @@
 #include "worker/dataset_commands.h"
 
+#include <atomic>
 #include <semaphore>
 
 #include "storage/storage_fixture.h"
@@ -34,10 +35,20 @@ class DatasetCommandsTest : public storage::StorageTest {
     settled.acquire();
   }
 
+  // Waits until the disks from `first_index` on have run everything that was posted to them.
+  void wait_for_disks(std::size_t first_index) {
+    for (std::size_t index = first_index; index < node->disks.get_disk_count(); ++index) {
+      commands.post_to_disk(index, [this](const std::stop_token&) { settled.release(); });
+      settled.acquire();
+    }
+  }
+
   const std::unique_ptr<storage::StorageNode> node = start_node("worker");
   std::counting_semaphore<> released{0};
   std::counting_semaphore<> settled{0};
-  DatasetCommands commands{node->store, *node->service, [this](std::uint64_t /*dataset_id*/) { settled.release(); }};
+  std::atomic<int> inventory_request_count = 0;
+  DatasetCommands commands{node->store, *node->service, [this](std::uint64_t /*dataset_id*/) { settled.release(); },
+                           [this] { ++inventory_request_count; }};
 };
 
 TEST_F(DatasetCommandsTest, FileThatAwaitsItsDiscardIsListedButNotConfirmed) {
@@ -62,6 +73,20 @@ TEST_F(DatasetCommandsTest, FileWhoseDiscardHasFailedIsPresentAgain) {
   node->disks.get_disk(0).mark_failed("injected failure");
   finish_discard();
   EXPECT_TRUE(node->store.get_directory(0).contains_file(storage::kDatasetId, 1));
+}
+
+TEST_F(DatasetCommandsTest, InventoryIsRepeatedOnlyForAnUnreportedCommandOfAnotherCatalog) {
+  for (const auto& [catalog_id, is_applied_first, expected_count] :
+       {std::tuple(0, false, 0), std::tuple(1, true, 0), std::tuple(2, false, 1)}) {
+    submit_blocked_discard(1);
+    wait_for_disks(1);
+    if (is_applied_first) finish_discard();
+    commands.begin_registration();
+    commands.set_catalog_id(catalog_id);
+    if (!is_applied_first) finish_discard();
+    wait_for_disks(0);
+    EXPECT_EQ(inventory_request_count, expected_count) << "catalog_id=" << catalog_id;
+  }
 }
 
 }  // namespace
