@@ -13,6 +13,7 @@ of their previous catalog, so that a mistyped `catalog_prefix` does not lock the
 **Cost.** A new cluster on the disks of an old one needs new tokens after its first start.
 
 **Open.** Until that worker registers, or if the first one has new disks, nothing tells the catalog from that of a new cluster, whose tokens are valid.
+With the fix in the next section, a later worker ends that for each name whose revocation it has stored.
 
 **Failed attempt.** Adopting the reported workers, as after a restore, made the `import` fail as it should. But a cluster that is deliberately begun again on fewer machines then lists
 the others as down, and `test_backup_of_a_new_catalog_adopts_no_worker_of_the_previous_one` failed. The two cases have the same messages, so the omission stays open.
@@ -45,3 +46,18 @@ no longer undoes a revocation that a wrong clock has dated in the future; use an
 
 **Tests.** Both cases of `test_second_start_under_a_mistyped_prefix_revives_no_token`, and
 `test_revocation_on_a_disk_of_another_cluster_revokes_no_token`.
+
+## A restore does not end a revocation that is dated in the future
+
+**Found by.** An independent tester of the fix above, which is a model. It is a regression of that fix.
+
+**Symptom.** A name was revoked until 20 hours ahead. After the restore of an earlier backup, its new token was refused.
+
+**Cause.** The workers report that revocation to the restored catalog.
+
+**Why it stays.** Such a revocation covers the tokens that a fast clock has written before it. Once its date has come, one of
+those equals a token that is created after the restore, byte for byte. So a restore that frees the name also revives that token, as it did
+before the fix. A refused token has a workaround, another name, while a revived one can delete data.
+
+**Tests.** `test_restore_revives_no_token_that_a_postdated_revocation_covers`, and the expected failure
+`test_restore_frees_a_name_with_a_postdated_revocation`.

@@ -107,6 +107,21 @@ def test_second_start_under_a_mistyped_prefix_revives_no_token(start_cluster, is
     assert get_listing_status(cluster, valid_token) == 200
 
 
+def test_later_worker_revokes_a_token_if_the_first_one_has_new_disks(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1)
+    token = NamedClient(cluster, "writer", "former").token
+    Api(cluster).call("POST", "/v1/clients/former/revoke")
+    wait_for_stored_revocation(cluster, "former")
+    for index in range(2):
+        cluster.kill("worker", index)
+    (cluster.list_disks(1)[0] / "leader.json").unlink(missing_ok=True)
+    restart_under_prefix(cluster, "/empty/")
+    for index in (1, 0):
+        cluster.start_process("worker", index)
+        wait_for_worker(cluster, f"worker-{index}")
+    assert get_listing_status(cluster, token) == 401
+
+
 def test_revocation_on_a_disk_of_another_cluster_revokes_no_token(start_cluster):
     cluster, other_cluster = (start_cluster(nodes=1, disks=1) for _ in range(2))
     token = NamedClient(cluster, "reader", "analyst").token

@@ -267,6 +267,30 @@ def test_dataset_written_during_an_outage_in_a_large_rack_stays_protected(start_
     assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS))
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="above 75%, an outage starts no rack protection")
+def test_dataset_written_during_an_outage_in_a_rack_of_over_75_percent_stays_protected(start_cluster):
+    """A plan that uses only one worker of the large rack passes."""
+    cluster = start_with_locations(start_cluster, "aaaab")
+    cluster.kill_workers_and_wait(1, 2, 3)
+    cluster.put_bytes("history", RECORDS)
+    assert survives_rack_loss(cluster)
+    cluster.start()
+    cluster.run(*MERGE, expected_exit_code=None)
+    assert survives_rack_loss(cluster), "the replacement has lost the protection"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a repair prefers two losses to the loss of a rack")
+def test_repair_keeps_the_rack_protection_of_parity_that_was_written_during_an_outage(start_cluster):
+    """The automatic repair can start between the returns of the two workers."""
+    cluster = start_with_locations(start_cluster, "aaab")
+    cluster.kill_workers_and_wait(1, 2)
+    cluster.put_bytes("history", RECORDS[:2_000_000], "--parity")
+    assert survives_rack_loss(cluster)
+    cluster.start()
+    cluster.run("repair")
+    assert survives_rack_loss(cluster), "the repair has lost the protection"
+
+
 @pytest.fixture
 def cluster_with_large_rack(start_cluster):
     """With this much memory, a small job uses only two workers, of different racks."""

@@ -61,6 +61,32 @@ def test_restore_revokes_a_token_from_a_fast_clock(start_cluster, tmp_path):
     assert [get_listing_status(api, token) for token in tokens] == [401, 401]
 
 
+def restore_after_postdated_revocation(cluster, backup_path, unix_seconds):
+    """Restores a backup that lacks the revocation of `analyst` until `unix_seconds`."""
+    cluster.run("generate", "earlier", "--records", 10)
+    run_catalog_command(cluster, "backup", backup_path)
+    Api(cluster).call("POST", "/v1/clients/analyst/revoke", {"unix_ms": int(unix_seconds * 1000)})
+    wait_until(lambda: '"analyst"' in (cluster.list_disks(0)[0] / "leader.json").read_text(), "the worker has it")
+    restore_under_new_prefix(cluster, backup_path)
+    # This job needs the worker's registration.
+    cluster.run("generate", "input", "--records", 10)
+
+
+def test_restore_revives_no_token_that_a_postdated_revocation_covers(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, disks=1)
+    restore_after_postdated_revocation(cluster, tmp_path / "backup", time.time() + 20 * 3600)
+    # A fast clock has written this token before the revocation, and its date has now come.
+    token = make_token(Api(cluster), "analyst", time.time())
+    assert get_listing_status(Api(cluster), token) == 401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a revoked token from a fast clock")
+def test_restore_frees_a_name_with_a_postdated_revocation(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, disks=1)
+    restore_after_postdated_revocation(cluster, tmp_path / "backup", time.time() + 20 * 3600)
+    assert get_listing_status(Api(cluster), NamedClient(cluster, "reader", "analyst").token) == 200
+
+
 def test_revocation_ends_a_download_that_has_requested_all_records(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, disks=1)
     cluster.run("generate", "input", "--records", 100_000)
