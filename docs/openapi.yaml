@@ -356,9 +356,6 @@ components:
           minimum: 0
           description: "The exit code of the command line."
         message: {type: string}
-        is_check_pending:
-          type: boolean
-          description: "Only present, and true, while workers check the result of a repeated job. Repeat the request."
     JobRequest:
       type: object
       additionalProperties: false

@@ -36,7 +36,7 @@ A correction on a worker that is down, or on a hung root, is noticed only by a r
 possible: a worker that dies just after a correction has sent the same messages as one that dies without it, and the
 rerun must exit with 0 in the second case.
 
-**Cost.** 8 bytes in the manifest for each file, or 16 for each mirror. The first rerun beside a hung root waits for
-`io_timeout`. A rerun without a count after a partial cleanup exits with 3, where it exited with 0.
+**Cost.** 8 bytes in the manifest for each file, or 16 for each mirror. The first rerun beside a hung root can exit with
+5. A rerun without a count after a partial cleanup exits with 3, where it exited with 0.
 
 **Tests.** `test_copied_import_reruns.py` and `test_unusable_import_roots.py`.

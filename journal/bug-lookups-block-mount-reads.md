@@ -8,6 +8,6 @@
 
 **Fix.** Reads have their own threads.
 
-**Cost.** 32 more threads in each mount.
+**Cost.** At most 24 reads and 8 other requests run at once. With 32 threads for each, a mount [hung](bug-client-thread-limit.md) at more thread limits.
 
 **Test.** `test_requests_that_wait_for_a_leader_delay_no_read` in test_mount_callers.py.

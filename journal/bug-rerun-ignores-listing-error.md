@@ -11,6 +11,11 @@ the correction was a symbolic link to itself.
 or memory is never excused. Any other error fails the check as transient, so the client repeats it. That outlasts a directory that is being
 deleted, without a list of harmless error numbers. A cycle of links is invalid input, like a dangling link.
 
-**Cost.** One more listing of a root after an error. A lasting error in a directory that the pattern enters gives 5 after `retry_timeout`.
+An independent tester of that fix, which is a model, shut down one of two volumes below a root. Every rerun then exited with 5, or, if the volume was
+a worker's disk, its error still ended the walk and hid a correction on the other. The walk now continues past an error of the device, such as `EIO`,
+and that directory counts as a failed disk. A correction within it stays unnoticed, because a rerun must not depend on a failed volume.
 
-**Test.** `test_rerun_does_not_confirm_a_root_whose_listing_has_failed` in test_copied_import_reruns.py.
+**Cost.** One more listing of a root after an error. Any other lasting error in a directory that the pattern enters gives 5 after `retry_timeout`.
+
+**Test.** `test_rerun_does_not_confirm_a_root_whose_listing_has_failed` in test_copied_import_reruns.py, and
+`test_failed_volume_below_a_root_neither_fails_a_rerun_nor_hides_a_correction` in test_unusable_import_roots.py, whose case `0` is an expected failure.

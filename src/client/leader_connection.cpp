@@ -33,11 +33,6 @@ pb::Error parse_error_body(int status, const std::string& body) {
   }
 }
 
-// Returns whether the leader has answered that its workers are still checking the result of a repeated job.
-bool is_check_pending(const std::string& error_body) {
-  return Json::parse(error_body, /*cb=*/nullptr, /*allow_exceptions=*/false).contains("is_check_pending");
-}
-
 std::string describe_transport_error(httplib::Error error) {
   switch (error) {
     case httplib::Error::Connection:
@@ -164,10 +159,8 @@ LeaderConnection::Response LeaderConnection::send_once(const net::Address& addre
   }
   if (result->status == kHttpUnavailable) {
     const std::string message = parse_error_body(result->status, result->body).message();
-    return {.status = result->status,
-            .body = std::move(result->body),
-            .failure = message.empty() ? "not the leader" : message,
-            .has_unknown_outcome = true};
+    return {
+        .status = result->status, .failure = message.empty() ? "not the leader" : message, .has_unknown_outcome = true};
   }
   return {.status = result->status, .body = std::move(result->body)};
 }
@@ -178,7 +171,6 @@ std::string LeaderConnection::send(const ApiRequest& request, const std::stop_to
   bool may_have_been_applied = false;
   for (Seconds delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     std::vector<std::string> failures;
-    bool has_pending_check = false;
     const int first_index = std::max(leader_index_.load(), 0);
     for (int offset = 0; offset < coordinator_count; ++offset) {
       const int index = (first_index + offset) % coordinator_count;
@@ -192,10 +184,7 @@ std::string LeaderConnection::send(const ApiRequest& request, const std::stop_to
         response = send_once(address, request, kRequestTimeout);
         may_have_been_applied |= response.has_unknown_outcome;
       }
-      has_pending_check = response.status == kHttpUnavailable && is_check_pending(response.body);
-      leader_index_ = response.failure.empty() || has_pending_check ? index : -1;
-      // The result of the check could expire during the probes of the other coordinators.
-      if (has_pending_check) break;
+      leader_index_ = response.failure.empty() ? index : -1;
       if (response.status == kHttpOk) return std::move(response.body);
       if (response.status == kHttpNotFound && request.method == "DELETE" && may_have_been_applied) return "{}";
       // A token can be revoked between two attempts, but its permissions do not change.
@@ -209,8 +198,7 @@ std::string LeaderConnection::send(const ApiRequest& request, const std::stop_to
       failures.push_back(fmt::format("{}: {}", net::format_address(address), response.failure));
     }
     const Seconds elapsed(stopwatch.get_seconds());
-    // A later submission would start the check from its beginning. The timeouts of its tasks end it.
-    if (!has_pending_check && elapsed >= (has_reached_coordinator_ ? config_.retry_timeout : config_.connect_timeout)) {
+    if (elapsed >= (has_reached_coordinator_ ? config_.retry_timeout : config_.connect_timeout)) {
       throw UnavailableError("cluster unreachable: no leader answered {} {} in {} ({})", request.method, request.path,
                              format_duration(elapsed), fmt::join(failures, "; "));
     }

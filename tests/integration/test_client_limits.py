@@ -11,23 +11,36 @@ from harness.records import make_records
 from harness.waiting import wait_until
 
 RECORDS = make_records(1000)
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="runs the client as another user")
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="runs the client as another user")
+def run_with_thread_limit(cluster, thread_limit, *arguments, timeout_seconds=COMMAND_TIMEOUT_SECONDS):
+    """Runs in the cluster's directory, as a user without other threads. RLIMIT_NPROC does not apply to root."""
+    user_id = 64000 + os.getpid() % 1000
+    for path in [cluster.directory, cluster.client_config, cluster.directory / "credentials",
+                 *cluster.directory.glob("credentials/**/*"), *cluster.directory.glob("input.dat")]:
+        os.chown(path, user_id, user_id)
+    command = ["setpriv", f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups", "prlimit",
+               f"--nproc={thread_limit}", BINARY, *arguments, "--cluster", "."]
+    return subprocess.run(command, cwd=cluster.directory, capture_output=True, timeout=timeout_seconds)
+
+
+@requires_root
+@pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired, reason="a thread pool joins its partial set")
+def test_mount_ends_if_it_cannot_create_its_threads(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    (cluster.directory / "mount").mkdir()
+    assert run_with_thread_limit(cluster, 20, "mount", "mount", timeout_seconds=10).returncode == EXIT_FAILED
+
+
+@requires_root
 def test_put_that_cannot_start_its_transfer_ends_and_cancels_its_job(start_cluster):
     """The two threads of the transfer are the first that the client creates after its submission."""
     cluster = start_cluster(nodes=1, disks=1)
     (cluster.directory / "input.dat").write_bytes(RECORDS)
-    # RLIMIT_NPROC does not apply to root, and counts all threads of a user.
-    user_id = 64000 + os.getpid() % 1000
-    for path in [cluster.directory, cluster.client_config, *(cluster.directory / "credentials").glob("**/*"),
-                 cluster.directory / "credentials", cluster.directory / "input.dat"]:
-        os.chown(path, user_id, user_id)
     for thread_limit in range(1, 200):
         name = f"put-{thread_limit}"
-        command = ["setpriv", f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups", "prlimit",
-                   f"--nproc={thread_limit}", BINARY, "put", name, "input.dat", "--job-id", name, "--cluster", "."]
-        result = subprocess.run(command, cwd=cluster.directory, capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS)
+        result = run_with_thread_limit(cluster, thread_limit, "put", name, "input.dat", "--job-id", name)
         assert result.returncode == EXIT_FAILED, result.stderr
         states = [job["state"] for job in cluster.run_json("jobs")["jobs"] if job["kind"] == "put"]
         if len(states) == 2:

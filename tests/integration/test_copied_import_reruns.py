@@ -245,13 +245,15 @@ def test_import_of_many_files_is_confirmed_while_a_sort_runs(start_cluster):
     cluster.throttle_workers("1MB/s")
     cluster.run("sort", "raw", "sorted", "--job-id", "sort", "--detach")
     cluster.wait_for_status("sort", lambda status: status["phase"] == "exchange", "the exchange has begun")
-    cluster.run(*command, timeout_seconds=15)
+    set_retry_timeout(cluster, "10s")
+    cluster.run(*command)
 
 
 def set_retry_timeout(cluster, timeout):
     cluster.client_config.write_text(f'retry_timeout = "{timeout}"\n' + cluster.client_config.read_text())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pending check counts against retry_timeout")
 def test_rerun_waits_for_a_check_that_outlasts_the_retry_timeout(start_cluster):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="120s")
     deliver_files(cluster, "night")
@@ -285,7 +287,7 @@ def test_rerun_does_not_confirm_a_root_whose_listing_has_failed(start_cluster, f
             if fault == "descriptor-limit":
                 resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
             else:
-                # ENAMETOOLONG stands for any error of one directory, such as EIO.
+                # ENAMETOOLONG stands for any error of one directory on an intact volume.
                 subprocess.run(["mkdir", "-p", Path(new_path.name, *["d" * 250] * 20)], cwd=new_path.parent, check=True)
             set_retry_timeout(cluster, "1s")
             cluster.run(*command, expected_exit_code=EXIT_UNAVAILABLE)

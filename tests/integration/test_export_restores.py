@@ -4,6 +4,7 @@ import glob
 import os
 import re
 import shutil
+import signal
 import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -21,6 +22,7 @@ from harness.exports import (
     submit_blocked_export,
     wait_for_tasks,
 )
+from harness.mounts import mount_bindfs, requires_fuse
 from harness.program import EXIT_FAILED, EXIT_REFUSED
 from harness.records import make_records
 from harness.small_disks import mount_tmpfs
@@ -293,6 +295,28 @@ def test_restore_on_one_other_holder_keeps_the_missed_part(start_cluster, restor
     remove_and_restore_part(cluster, restored_index, directories[restored_index])
     cluster.start()
     check_restored_part(cluster, 4, directories[4])
+
+
+@requires_fuse
+def test_restore_during_the_inspection_of_a_hung_holder_keeps_the_missed_part(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    roots = [tmp_path / f"root-{index}" for index in range(3)]
+    (tmp_path / "backing").mkdir()
+    with mount_bindfs(tmp_path / "backing", roots[1]) as daemon:
+        restart_with_roots(cluster, lambda index: [roots[index]])
+        cluster.put_bytes("data", RECORDS)
+        cluster.run("export", "data", "night")
+        backup = shutil.copytree(roots[0] / "night", tmp_path / "backup")
+        cluster.kill_workers_and_wait(2)
+        cluster.run("unexport", "night", "--job-id", "removal")
+        task_count = count_started_tasks(cluster, 1, "removal")
+        daemon.send_signal(signal.SIGSTOP)
+        cluster.start_process("worker", 2)
+        wait_until(lambda: count_started_tasks(cluster, 1, "removal") > task_count, "worker 1 is asked")
+        shutil.copytree(backup, roots[0] / "night")
+        # This fails the inspection, as io_timeout would.
+        daemon.kill()
+        check_restored_part(cluster, 2, roots[2] / "night")
 
 
 def test_missed_removal_asks_the_other_holders_of_each_export_if_one_has_lost_its_root(start_cluster):

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from harness.corruption import create_mapped_file
-from harness.disk_images import use_disk_images
+from harness.disk_images import mount_image, use_disk_images
 from harness.exports import restart_with_permission_checks, restart_with_roots
 from harness.mounts import mount_bindfs, requires_fuse
 from harness.program import BINARY, EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED
@@ -217,3 +217,20 @@ def test_rerun_ignores_an_unrelated_directory_after_the_input_is_deleted(start_c
     for path in paths:
         path.unlink()
     cluster.run(*IMPORT, "--expect-files", 3)
+
+
+@pytest.mark.parametrize("corrected_index", [None, 1, pytest.param(0, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a rerun must not depend on a failed volume"))])
+def test_failed_volume_below_a_root_neither_fails_a_rerun_nor_hides_a_correction(start_cluster, corrected_index):
+    cluster = start_cluster(nodes=3, disks=1)
+    root = cluster.list_disks(0)[0] / "import"
+    for name in "ab":
+        cluster.write_import_file(0, 0, f"{name}/part", RECORDS)
+    with mount_image(root / "a", "xfs", 320 << 20) as first_image, mount_image(root / "b", "xfs", 320 << 20) as image:
+        # The walk meets them in this order.
+        names = os.listdir(root)
+        cluster.run(*IMPORT)
+        if corrected_index is not None:
+            (root / names[corrected_index] / "part").write_bytes(RECORDS[:1000])
+        (first_image if names[0] == "a" else image).shut_down()
+        cluster.run(*IMPORT, expected_exit_code=0 if corrected_index is None else EXIT_REFUSED)

@@ -23,7 +23,8 @@ namespace {
 static_assert(kRootInode == FUSE_ROOT_ID);
 
 // The most reads, and the most other requests, that are served at once.
-constexpr int kThreadCount = 32;
+constexpr int kReadThreadCount = 24;
+constexpr int kMetadataThreadCount = 8;
 constexpr Seconds kTickInterval{0.5};
 constexpr Seconds kMaxConnectionIdleTime{0.1};
 // Attributes never change.
@@ -38,8 +39,8 @@ struct MountState {
   PendingRequests requests = {};
   // Whatever may block runs on these, in the order of arrival. A ThreadPool would start a thread for each request.
   // Reads have their own, because the other requests wait for a leader.
-  asio::thread_pool read_threads{kThreadCount};
-  asio::thread_pool metadata_threads{kThreadCount};
+  asio::thread_pool read_threads{kReadThreadCount};
+  asio::thread_pool metadata_threads{kMetadataThreadCount};
 };
 
 struct stat make_attributes(const MountOptions& options, const TreeEntry& entry) {

@@ -371,7 +371,11 @@ void ExportLedger::handle_reference_report(std::uint64_t attempt, const std::str
   // A root that has been unusable since the job keeps its worker's cleanup pending, and must not delay others for good.
   const bool may_retry = has_pending_cleanup && progress.retry_count < kMaxReferenceWorkerCount;
   if (!is_live || (may_retry_help(report) && may_retry)) return schedule_retry(progress);
-  if (may_retry_help(report) && !has_pending_cleanup) progress.failed_workers.insert(reference_worker);
+  if (may_retry_help(report) && !has_pending_cleanup) {
+    progress.failed_workers.insert(reference_worker);
+    // The failure may have taken io_timeout, so the other workers are asked again.
+    progress.inspected_workers = progress.failed_workers;
+  }
   start_task(attempt, worker);
 }
 

@@ -1,6 +1,5 @@
 #include "coordinator/server/http_server.h"
 
-#include "coordinator/leader/result_checker.h"
 #include "coordinator/server/bounded_http_server.h"
 #include "util/error.h"
 #include "util/json.h"
@@ -46,10 +45,8 @@ void write_response(HttpResponse source, httplib::Response& response) {
   if (source.status == 401) response.set_header("WWW-Authenticate", "Bearer");
 }
 
-void write_error(int status, ErrorCode code, const std::string& message, httplib::Response& response,
-                 bool is_check_pending = false) {
+void write_error(int status, ErrorCode code, const std::string& message, httplib::Response& response) {
   Json error{{"code", static_cast<int>(code)}, {"message", message}};
-  if (is_check_pending) error["is_check_pending"] = true;
   write_response({.body = format_json(error), .status = status}, response);
 }
 
@@ -60,8 +57,6 @@ void write_exception(const httplib::Request& request, httplib::Response& respons
     write_error(401, error.get_code(), error.what(), response);
   } catch (const net::PermissionError& error) {
     write_error(403, error.get_code(), error.what(), response);
-  } catch (const CheckPendingError& error) {
-    write_error(get_http_status(error.get_code()), error.get_code(), error.what(), response, /*is_check_pending=*/true);
   } catch (const Error& error) {
     write_error(get_http_status(error.get_code()), error.get_code(), error.what(), response);
   } catch (const std::exception& error) {

@@ -157,6 +157,17 @@ struct VisitedRoots {
   std::set<std::filesystem::path> forbidden_directories;
   // The IoError that has ended the walk of each root.
   std::map<std::filesystem::path, std::exception_ptr> errors;
+
+  // Call it in the handler of an IoError. The files of a failed volume are not checked, like those of a failed disk.
+  void record_current_error(const std::filesystem::path& root) {
+    try {
+      throw;
+    } catch (const io::DiskFailedError&) {
+      skipped.insert(root);
+    } catch (const IoError&) {
+      errors.emplace(root, std::current_exception());
+    }
+  }
 };
 
 // Rethrows the error of a usable root, whose remaining files may include a correction.
@@ -289,9 +300,7 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
       const MutexLock lock(mutex);
       roots.skipped.insert(root);
     };
-    record_walk_error = [&](const std::filesystem::path& root) {
-      roots.errors.emplace(root, std::current_exception());
-    };
+    record_walk_error = [&](const std::filesystem::path& root) { roots.record_current_error(root); };
   }
   const std::size_t thread_count = kThreadsPerDisk * run.get_context().disks->get_disk_count();
   const auto serialize_match = [&](int glob_index, const GlobMatch& match,

@@ -137,7 +137,7 @@ class RootWalker {
     pb::SkippedPaths skipped;
     std::set<fs::path> entered_roots;
     std::set<fs::path> forbidden_directories;
-    // An IoError that has ended the walk.
+    // The last IoError. Any but a DiskFailedError has ended the walk.
     std::exception_ptr error;
   };
 
@@ -188,8 +188,14 @@ class RootWalker {
     for (const std::string& name : list_names(path, pattern)) {
       if (storage::is_skipped_name(name)) {
         storage::add_skipped_path(result_.skipped, path / name);
-      } else {
+        continue;
+      }
+      try {
         visit(path / name, pattern.subspan(pattern.empty() ? 0 : 1), depth + 1);
+      } catch (const io::DiskFailedError&) {
+        // The other entries may lie on other volumes.
+        if (!request_.skips_forbidden_directories) throw;
+        result_.error = std::current_exception();
       }
     }
   }

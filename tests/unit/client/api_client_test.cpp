@@ -122,18 +122,5 @@ TEST_F(ApiClientTest, RetriesEndWithTheTimeoutOrAStopRequest) {
               testing::ThrowsMessage<UnavailableError>(testing::HasSubstr("standby")));
 }
 
-TEST_F(ApiClientTest, PendingCheckOutlastsTheRetryTimeoutButItsFailureDoesNot) {
-  const Reply pending_check{503, R"({"code": 5, "message": "checking", "is_check_pending": true})"};
-  const Reply failed_check{503, R"({"code": 5, "message": "not listed"})"};
-  ScriptedCoordinator coordinator({pending_check, pending_check, failed_check, pending_check, {200, "{}"}});
-  ClientConfig config = make_config({coordinator.get_address()});
-  config.retry_timeout = Seconds(0);
-  pb::JobRequest request;
-  request.mutable_repair();
-  EXPECT_THAT([&] { ApiClient(config).submit_job(request); },
-              testing::ThrowsMessage<UnavailableError>(testing::HasSubstr("not listed")));
-  EXPECT_NO_THROW(ApiClient(config).submit_job(request));
-}
-
 }  // namespace
 }  // namespace pipesort::client
