@@ -213,8 +213,26 @@ def test_disks_that_were_replaced_before_the_backup_are_another_machine(start_cl
     assert "undrain worker-1" in cluster.run("import", "raw", "--glob", "part-*", expected_exit_code=EXIT_FAILED).stderr
 
 
-@pytest.mark.parametrize("is_confirmed", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="every member of the backup may have been removed and added again"))])
+def test_restored_catalog_adopts_a_newer_worker_after_all_members_were_added_again(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.put_bytes("data", RECORDS, "--replicas", 1)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    cluster.run("rm", "data")
+    cluster.start(nodes=2)
+    cluster.kill_workers_and_wait(0)
+    cluster.run("nodes", "remove", "worker-0")
+    cluster.start()
+    # Its end sends each worker a message after the names.
+    cluster.run("generate", "later", "--records", 1000, "--replicas", 2)
+    wait_for_stored_name(cluster, 0, "worker-1")
+    cluster.write_import_file(0, 0, "part-0", RECORDS)
+    cluster.kill("worker", 1)
+    restore_backup(cluster, tmp_path / "backup", worker_count=1)
+    assert "worker-1" in cluster.run("import", "raw", "--glob", "part-*", expected_exit_code=EXIT_FAILED).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the true list may have no member of the backup either")
+@pytest.mark.parametrize("is_confirmed", [True, False])
 def test_restored_catalog_adopts_no_worker_from_the_disk_of_another_cluster(start_cluster, tmp_path, is_confirmed):
     other_cluster = start_cluster(nodes=3, disks=1)
     wait_for_stored_name(other_cluster, 0, "worker-2")

@@ -446,17 +446,7 @@ void Membership::stage_foreign_workers(const pb::WorkerNames& names) {
   for (const MembershipKey& key : list_unknown_workers(names)) stage_removal(key);
 }
 
-bool Membership::has_common_member(const pb::WorkerNames& names) const {
-  for (int index = 0; index < std::min(names.names_size(), names.membership_ids_size()); ++index) {
-    const auto session = sessions_.find(names.names(index));
-    if (session != sessions_.end() && session->second.membership_id == names.membership_ids(index)) return true;
-  }
-  return false;
-}
-
 void Membership::adopt_workers(const pb::WorkerNames& names) {
-  // A worker that is newer than the backup has kept its membership ID, so its list has a common member too.
-  if (!may_catalog_be_outdated() && !has_common_member(names)) return stage_foreign_workers(names);
   for (const auto& [name, membership_id] : list_unknown_workers(names)) {
     if (workers_.size() >= kMaxWorkerCount) return;
     workers_[name].name = name;

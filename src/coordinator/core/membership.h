@@ -52,10 +52,9 @@ class Membership {
   // or if find_successor_prefix() finds one.
   const WorkerInfo& register_worker(ConnectionId connection, const pb::Registration& registration);
   // Adds the unknown workers of another catalog as down, so that no import omits their files. For a restored catalog.
-  // Skips those whose removal this catalog has recorded, unless they have joined again since. Once the workers
-  // have confirmed the catalog, a list that has none of its members goes to stage_foreign_workers().
+  // Skips those whose removal this catalog has recorded, unless they have joined again since.
   void adopt_workers(const pb::WorkerNames& names);
-  // For a catalog that began empty, or an unrelated list: records the unknown workers of another catalog as removed.
+  // For a catalog that began empty: records the unknown workers of another catalog as removed.
   void stage_foreign_workers(const pb::WorkerNames& names);
   // `connection` must be registered.
   void apply_heartbeat(ConnectionId connection, const pb::Heartbeat& heartbeat);
@@ -132,7 +131,6 @@ class Membership {
   void erase_missing_worker(const std::string& name);
   // Returns the workers of another catalog that this one neither lists nor has removed.
   std::vector<MembershipKey> list_unknown_workers(const pb::WorkerNames& names) const;
-  bool has_common_member(const pb::WorkerNames& names) const;
   void stage_removal(const MembershipKey& key);
   bool is_other_machine(const WorkerInfo& worker, const pb::Registration& registration) const;
   bool has_disks_newer_than_backup(const pb::Registration& registration) const;
