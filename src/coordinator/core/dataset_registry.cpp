@@ -291,6 +291,7 @@ void DatasetRegistry::stage_surplus_deletions() {
   std::ptrdiff_t running_count = std::ranges::count_if(confirmations_, [](const auto& entry) {
     return entry.second.confirmation && entry.second.confirmation->is_running();
   });
+  const std::uint64_t first_dataset_id = std::exchange(first_deferred_dataset_id_, 0);
   for (auto& [dataset_id, surplus] : surplus_replicas_) {
     const std::shared_ptr<Dataset>& dataset = datasets_.at(dataset_id);
     surplus.remove_outdated_files(*dataset, membership_);
@@ -315,7 +316,8 @@ void DatasetRegistry::stage_surplus_deletions() {
         for (const std::uint64_t file_id : file_ids) surplus.mark_discarded(disk, file_id);
       }
     } else if (!pending.confirmation || pending.confirmation->has_failed()) {
-      if (running_count >= kMaxRunningConfirmationCount) {
+      if (dataset_id < first_dataset_id || running_count >= kMaxRunningConfirmationCount) {
+        if (dataset_id >= first_dataset_id && first_deferred_dataset_id_ == 0) first_deferred_dataset_id_ = dataset_id;
         pending.confirmation.reset();
         continue;
       }

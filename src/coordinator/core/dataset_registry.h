@@ -102,6 +102,8 @@ class DatasetRegistry {
   std::map<std::uint64_t, SurplusReplicas> surplus_replicas_;
   // By dataset ID.
   std::map<std::uint64_t, PendingConfirmation> confirmations_;
+  // The confirmations continue here after they have reached their limit, so that failing ones delay no others.
+  std::uint64_t first_deferred_dataset_id_ = 0;
 };
 
 }  // namespace pipesort::coordinator

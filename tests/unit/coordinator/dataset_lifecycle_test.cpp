@@ -246,6 +246,38 @@ TEST_F(DatasetLifecycleTest, SurplusFilesOfManyDatasetsAreConfirmedInBatches) {
   cluster_.run_until("the surplus files are deleted", [&] { return cluster_.get_worker(0).count_files() == 0; });
 }
 
+TEST_F(DatasetLifecycleTest, FailingConfirmationsDelayNoOtherDataset) {
+  const auto generate_datasets = [&](const std::string& prefix, int dataset_count) {
+    for (int index = 0; index < dataset_count; ++index)
+      cluster_.run_job(make_generate_request(prefix + std::to_string(index), /*record_count=*/1, /*replica_count=*/2));
+  };
+  generate_datasets("blocked-", 300);
+  for (auto& disk : cluster_.get_worker(1).disks) disk.available_bytes = 0;
+  cluster_.run_for(kFailureTimeoutSeconds);
+  generate_datasets("other-", 20);
+  cluster_.stop_worker(0);
+  cluster_.run_for(2 * kFailureTimeoutSeconds);
+  pb::JobRequest repair;
+  repair.mutable_repair();
+  ASSERT_EQ(cluster_.run_job(repair).state(), pb::JobStatus::succeeded);
+  const auto list_dataset_ids = [&](std::size_t worker_index) {
+    std::set<std::uint64_t> dataset_ids;
+    for (const auto& disk : cluster_.get_worker(worker_index).disks) {
+      for (const auto& [dataset_id, directory] : disk.datasets) {
+        if (!directory.file_ids.empty()) dataset_ids.insert(dataset_id);
+      }
+    }
+    return dataset_ids;
+  };
+  const std::set<std::uint64_t> blocked_ids = list_dataset_ids(1);
+  ASSERT_FALSE(std::ranges::includes(blocked_ids, list_dataset_ids(0)));
+  cluster_.get_worker(1).are_dataset_tasks_failing = true;
+  cluster_.restart_worker(0);
+  cluster_.run_until("only the datasets of worker 1 have surplus files",
+                     [&] { return std::ranges::includes(blocked_ids, list_dataset_ids(0)); });
+  EXPECT_GT(list_dataset_ids(0).size(), 128);
+}
+
 TEST_F(DatasetLifecycleTest, HealthOfOlderLargeDatasetsIsUpdatedInTheBackground) {
   catalog::CatalogEntries entries = cluster_.store.entries;
   for (const std::int64_t night : {1, 2}) {

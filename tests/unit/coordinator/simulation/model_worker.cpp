@@ -206,6 +206,13 @@ void ModelWorker::run_dataset_tasks() {
   if (is_hung) return;
   for (auto& [task_id, task] : tasks_) {
     if (task.round || task.report.state() != pb::TaskReport::running || world_.choose_percent(15)) continue;
+    if (are_dataset_tasks_failing) {
+      pb::TaskFailure failure;
+      failure.set_cause(pb::TaskFailure::transient);
+      set_failure(task.report, failure);
+      task.has_changed = true;
+      continue;
+    }
     run_dataset_task(task.spec.dataset(), *task.report.mutable_dataset_result());
     task.report.set_state(pb::TaskReport::succeeded);
     run_parity_task(task);

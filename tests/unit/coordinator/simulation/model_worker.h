@@ -72,6 +72,8 @@ class ModelWorker {
   double delay_seconds = 0;
   // Heartbeats continue, but tasks do not advance.
   bool is_hung = false;
+  // Each dataset task fails, as at a thread limit.
+  bool are_dataset_tasks_failing = false;
   bool is_merge_slow = false;
   bool is_merge_paused = false;
   ModelLoad load;
