@@ -222,3 +222,19 @@ delays of up to 2 s before each command, polling without a pause, delays of up t
 | `test_replacement_waits_for_the_space_that_a_put_has_reserved_in_one_rack`: the replacement was refused, once in two whole runs and in both delayed cases | The put's files take their space when they are created, however slow the disks are. The test passed only if it cancelled the put before the next heartbeat | `available_bytes=0`, once 0.18 s after `space_wait` | A proxy holds the put before its first allocation, as in `test_sort_reservations.py`. 6 of 6 delayed runs passed |
 | Any wait that polls with `Path.glob()` could end in `FileNotFoundError` | Python 3.11 does not skip a directory that a worker deletes during the search | Found by reading. 4 of 150 removals of a dataset when polling without a pause, and 0 of 150 at the usual interval | `conftest.py` treats such a directory as empty: 0 of 150 |
 | The tests of `test_thread_limits.py` could fail in `chown -R` | It covered the directories of running processes, which rename temporary files | Found by reading, and not reproduced | It covers only the stopped worker and the credentials |
+
+## 0.5.0: sorts under faults with perturbed timing
+
+A temporary plugin delayed each fault by 1 s, by 2 s or by a random time, polled without a pause, or stopped random processes for up to 0.3 s.
+The load average was 100 to 200.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `test_sorted_history_on_a_hung_disk_is_merged[--replicas=2]` | [A bug in the coordinator](bug-stale-order-of-slow-disks.md) | There |
+| `test_merged_output_is_kept` with parity | [The fault could hit most of the output](bug-k39-late-fault-in-a-merge-test.md) | There |
+| `test_merge_on_nearly_full_disks_survives_a_loss[0.6]` failed with a delay of 1 s | It wrote its disks' rate to files that no worker reads, so the whole sort took about 1 s | The disks are throttled until the kill, so that the merge would take 12 s |
+| `test_worker_whose_runs_are_on_a_bad_disk_gives_up_only_its_range`, found by reading | The other workers' output could trigger the fault before the faulty worker's merge had begun | It waits for that worker's output |
+
+Three tests pass with a delay of 1 s, fail with one of 2 s, and are unchanged: `test_unfinished_output_of_a_lost_round_does_not_fill_the_disks`,
+`test_prescribed_partitions_are_continued_by_their_workers` and `test_worker_without_input_merges_during_the_second_reads_and_survives_a_restart`.
+Of 110,000 `status` and `cluster throttle` commands, only three took more than 1 s, all while the machine was out of memory.
