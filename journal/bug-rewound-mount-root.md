@@ -10,6 +10,6 @@
 The directory of a dataset keeps its entries, as the manual promises. Listing only at the read was rejected: the kernel locks a directory during
 a read but not during an open, so without a leader one `ls` would hold up the others.
 
-**Cost.** One request for each rewind. Without a leader, it waits and fails like a lookup.
+**Cost.** One request for each rewind. Without a leader, it waits and fails like a lookup, and a second rewound listing cannot be killed meanwhile.
 
 **Test.** `test_rewound_root_lists_the_current_datasets` in test_mount.py.

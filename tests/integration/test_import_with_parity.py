@@ -173,7 +173,9 @@ def test_import_fails_without_its_files(cluster, fault, message):
     assert cluster.list_datasets() == {}
 
 
-def test_repeated_copies_avoid_a_disk_that_has_filled_up_without_a_failed_write(cluster):
+def test_repeated_copies_avoid_a_disk_that_has_filled_up_without_a_failed_write(start_cluster):
+    # The restart of worker 1 must end within failure_timeout.
+    cluster = start_cluster(nodes=WORKER_COUNT, disks=DISK_COUNT, failure_timeout="30s")
     job_id, paths = start_slow_import(cluster)
     cluster.kill("worker", 1)
     cluster.set_disk_fault(1, 0, "no_space")

@@ -234,3 +234,21 @@ def test_failed_volume_below_a_root_neither_fails_a_rerun_nor_hides_a_correction
             (root / names[corrected_index] / "part").write_bytes(RECORDS[:1000])
         (first_image if names[0] == "a" else image).shut_down()
         cluster.run(*IMPORT, expected_exit_code=0 if corrected_index is None else EXIT_REFUSED)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a root that cannot be listed excuses errors below it")
+def test_error_below_a_root_without_read_permission_fails_a_rerun(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1)
+    restart_with_permission_checks(cluster)
+    directory = cluster.write_import_file(0, 0, "night/part", RECORDS).parent
+    command = ["import", "raw", "--glob", "night", "--parity", "--job-id", "import"]
+    cluster.run(*command)
+    cluster.client_config.write_text('retry_timeout = "10s"\n' + cluster.client_config.read_text())
+    name = "d" * 250
+    try:
+        directory.parent.chmod(0o311)
+        subprocess.run(["mkdir", "-p", os.path.join(*[name] * 20)], cwd=directory, check=True)
+        assert cluster.run(*command, expected_exit_code=None).exit_code != 0
+    finally:
+        directory.parent.chmod(0o755)
+        subprocess.run(["rm", "-rf", name], cwd=directory, check=True)
