@@ -235,7 +235,9 @@ def test_restored_catalog_adopts_a_newer_worker_after_all_members_were_added_aga
 @pytest.mark.parametrize("is_confirmed", [True, False])
 def test_restored_catalog_adopts_no_worker_from_the_disk_of_another_cluster(start_cluster, tmp_path, is_confirmed):
     other_cluster = start_cluster(nodes=3, disks=1)
-    wait_for_stored_name(other_cluster, 0, "worker-2")
+    # A worker reports the longest list on its disks.
+    for index in range(3):
+        wait_for_stored_name(other_cluster, 0, f"worker-{index}")
     other_cluster.stop()
     cluster = start_cluster(nodes=2, disks=2, failure_timeout="10s")
     cluster.put_bytes("data", RECORDS)
