@@ -216,6 +216,22 @@ def test_sort_under_the_id_of_a_cancelled_attempt_replaces_only_its_own_result(s
     assert_same_records(cluster.get_bytes("out"), sort_records(FEED + BASE if has_later_merge else FEED))
 
 
+@pytest.mark.parametrize("has_later_merge", [False, True])
+@pytest.mark.parametrize("rerun_id, last_id", [("night.3", "night"), ("night", "night.3")])
+def test_rerun_under_one_id_of_a_sort_keeps_its_other_id(start_cluster, rerun_id, last_id, has_later_merge):
+    command = ["sort", "feed", "out", "--replace"]
+    cluster = succeed_as_third_attempt(start_cluster, command, "night")
+    cluster.run(*command, "--retry-failed", "--job-id", rerun_id)
+    if has_later_merge:
+        cluster.run("sort", "out", "history", "out", "--replace")
+    for _ in range(8):
+        run_unrelated_job(cluster)
+    cluster.run("status", rerun_id, expected_exit_code=EXIT_NOT_FOUND)
+    exit_code = EXIT_REFUSED if has_later_merge else 0
+    cluster.run(*command, "--retry-failed", "--job-id", last_id, expected_exit_code=exit_code)
+    assert_same_records(cluster.get_bytes("out"), sort_records(FEED + BASE if has_later_merge else FEED))
+
+
 def test_repeated_put_of_a_stream_checks_the_expected_count(cluster):
     arguments = ["put", "counted", "-", "--job-id", "counted", "--expect-records"]
     for _ in range(2):

@@ -47,9 +47,14 @@ std::string make_attempt_entry(const std::string& attempt_id, const pb::JobRecor
   return fmt::format("{}/{:016x}", attempt_id, compute_command_fingerprint(record.status().request()));
 }
 
-// Whether `record` repeats the command that has written the dataset, under the ID of one of that command's attempts.
+// Whether the IDs are equal, or one is that of an attempt of the other.
+bool are_attempt_aliases(std::string_view first_id, std::string_view second_id) {
+  return parse_attempt_number(first_id, second_id) || parse_attempt_number(second_id, first_id);
+}
+
+// Whether `record` repeats the command that has written the dataset, under its ID or that of one of its attempts.
 bool is_repeated_under_attempt_id(const pb::DatasetHeader& header, const pb::JobRecord& record) {
-  return parse_attempt_number(get_requested_job_id(record), header.requested_job_id()).has_value() &&
+  return are_attempt_aliases(get_requested_job_id(record), header.requested_job_id()) &&
          header.command_fingerprint() == compute_command_fingerprint(record.status().request());
 }
 
@@ -219,6 +224,14 @@ std::set<std::string> list_contained_job_ids(const DatasetRegistry& datasets, co
     job_ids.insert(make_attempt_entry(record.status().job_id(), record));
   for (const std::uint32_t number : record.earlier_attempt_numbers())
     job_ids.insert(make_attempt_entry(make_attempt_id(get_requested_job_id(record), number), record));
+  // The output of a repetition also stands for the other IDs under which its command has run.
+  if (const std::string& name = record.status().request().sort().output(); datasets.has_name(name)) {
+    const auto output = datasets.get_by_name(name)->get_manifest();
+    if (!is_repeated_under_attempt_id(output->header(), record)) return job_ids;
+    for (const std::string& entry : output->contained_job_ids()) {
+      if (are_attempt_aliases(entry.substr(0, entry.find('/')), get_requested_job_id(record))) job_ids.insert(entry);
+    }
+  }
   return job_ids;
 }
 
