@@ -238,3 +238,7 @@ The load average was 100 to 200.
 Three tests pass with a delay of 1 s, fail with one of 2 s, and are unchanged: `test_unfinished_output_of_a_lost_round_does_not_fill_the_disks`,
 `test_prescribed_partitions_are_continued_by_their_workers` and `test_worker_without_input_merges_during_the_second_reads_and_survives_a_restart`.
 Of 110,000 `status` and `cluster throttle` commands, only three took more than 1 s, all while the machine was out of memory.
+
+About 1,200 tests from the files that have changed since 0.4.1 ran at least once with delayed commands and once with delayed system calls. The 820 unit tests
+outside the coordinator, the planner, the record layer and the power-loss tests passed with delayed threads and locks. One window remains: `test_get_fails_over_in_mid_stream` failed once
+with up to 1.5 s between its first byte and its kill, which are adjacent statements. The throttled worker needs about 2 s for its records. The test is unchanged.
