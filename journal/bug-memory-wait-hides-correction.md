@@ -1,4 +1,4 @@
-# A rerun that has waited for memory exits with 0 and the old records
+# A rerun that had waited for memory exited with 0 and the old records
 
 **Found by.** An independent tester of the clients, which is a model.
 
@@ -7,8 +7,10 @@ the sort ended, the rerun exited with 0, without the corrected file.
 
 **Cause.** The walk reserves memory inside its call on the root's queue. That wait counts against `io_timeout`, so the root is skipped as hung.
 
-**Open.** No fix was tried. The client must still be waiting when the memory returns. With the defaults it gives up at about the time of that timeout,
-now that the [unlimited wait](bug-slow-check-fails-every-rerun.md) is undone, so only a window of seconds remains. A `retry_timeout` above
-`io_timeout` widens it. A fix would have to suspend the call's deadline during the wait.
+**Fix.** The call's deadline is suspended during that wait. Failing only the walk that had waited was rejected: the timeout also fails the
+other calls of that root, so a second rerun would still have skipped it.
 
-**Test.** `test_correction_is_noticed_by_a_rerun_that_has_waited_for_memory` in test_copied_import_reruns.py is an expected failure.
+**Cost.** A waiting walk holds one of the root's eight threads until it gets the memory, or its task is cancelled.
+
+**Test.** `MatchGlobTest.WaitForMemoryDoesNotCountAgainstTheTimeoutOfTheRoot`. A cluster test with 100,000 files and an `io_timeout` of 5 s failed
+without the fix and passed with it. It is not in the suite, because such a timeout depends on the machine's load.

@@ -17,8 +17,8 @@ and that directory counts as a failed disk. A correction within it stays unnotic
 
 **Cost.** One more listing of a root after an error. Any other lasting error in a directory that the pattern enters gives 5 after `retry_timeout`.
 
-**Open.** A root that the worker may search but not read counts as unusable, and so still excuses any error below it. No fix was tried. The expected
-failure is `test_error_below_a_root_without_read_permission_fails_a_rerun`.
+That tester also found that a root which the worker may search but not read excused every error. It now counts as usable
+(`test_error_below_a_root_without_read_permission_fails_a_rerun`).
 
 **Test.** `test_rerun_does_not_confirm_a_root_whose_listing_has_failed` in test_copied_import_reruns.py, and
 `test_failed_volume_below_a_root_neither_fails_a_rerun_nor_hides_a_correction` in test_unusable_import_roots.py, whose case `0` is an expected failure.

@@ -10,6 +10,6 @@ run began a new check.
 **Open; a fix was undone.** The leader marked that answer, and the client kept asking. The slow listing then succeeded. But an independent tester
 of the fix, which is a model, showed that two concurrent checks of 100,000 files each take half of a worker's memory, and wait for the rest. Only
 `retry_timeout` ends that deadlock, so both reruns hung. A fix needs checks that take their memory at once, or a timeout for their progress.
-A higher `retry_timeout` lets a slow listing end, but needs a [higher `io_timeout`](bug-memory-wait-hides-correction.md) too.
+A higher `retry_timeout` lets a slow listing end.
 
 **Test.** `test_rerun_waits_for_a_check_that_outlasts_the_retry_timeout` in test_copied_import_reruns.py is an expected failure.

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include <atomic>
+#include <limits>
 #include <utility>
 
 namespace pipesort::io {
@@ -188,6 +189,12 @@ FileSystem& get_file_system() {
 ScopedCallCounterReset::ScopedCallCounterReset(std::atomic<int>& counter) { call_counter = &counter; }
 
 ScopedCallCounterReset::~ScopedCallCounterReset() { call_counter = nullptr; }
+
+ScopedCallCounterSuspension::ScopedCallCounterSuspension() {
+  if (call_counter != nullptr) *call_counter = std::numeric_limits<int>::min();
+}
+
+ScopedCallCounterSuspension::~ScopedCallCounterSuspension() { reset_call_counter(); }
 
 ScopedSymlinkRefusal::ScopedSymlinkRefusal(bool is_enabled)
     : was_enabled_(std::exchange(is_refusing_symlinks, is_enabled)) {}

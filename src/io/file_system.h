@@ -99,6 +99,15 @@ class ScopedCallCounterReset {
   ~ScopedCallCounterReset();
 };
 
+// Keeps that watchdog from counting a wait of the current thread that is no system call for a file.
+class ScopedCallCounterSuspension {
+ public:
+  ScopedCallCounterSuspension();
+  ScopedCallCounterSuspension(const ScopedCallCounterSuspension&) = delete;
+  ScopedCallCounterSuspension& operator=(const ScopedCallCounterSuspension&) = delete;
+  ~ScopedCallCounterSuspension();
+};
+
 // While it exists and `is_enabled` holds, the current thread's calls of open, mkdir, rmdir, unlink, rename, link and
 // chmod fail with ELOOP instead of following a symbolic link in any component. Their paths must be absolute.
 class ScopedSymlinkRefusal {

@@ -1,6 +1,5 @@
 """A repeated import with parity notices every file that it has not copied, and never shrinks to a remainder."""
 
-import os
 import resource
 import shutil
 import signal
@@ -338,26 +337,3 @@ def test_correction_is_noticed_on_a_worker_that_is_down(start_cluster):
     paths[0].write_bytes(make_records(10))
     cluster.kill_workers_and_wait(0)
     assert cluster.run(*command, expected_exit_code=None).exit_code != 0
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(strict=False, reason="a walk that waits for memory beyond io_timeout counts as a hung root")
-def test_correction_is_noticed_by_a_rerun_that_has_waited_for_memory(start_cluster):
-    cluster = start_cluster(nodes=3, disks=1, memory="160MiB", threads=1, disk_bandwidth="2GB/s", seek_time="0ms")
-    for index in range(100_000):
-        path = cluster.write_import_file(0, 0, f"night/part-{index}", b"")
-        os.truncate(path, 100)
-    command = import_night(cluster)
-    cluster.run("generate", "other", "--records", 3_000_000, "--replicas", 1)
-    cluster.configure("worker", 0, io_timeout="5s")
-    cluster.restart("worker", 0)
-    record = make_records(1)
-    path.write_bytes(record)
-    cluster.throttle_workers("1MB/s")
-    cluster.run("sort", "other", "sorted", "--replicas", 1, "--job-id", "sort", "--detach")
-    cluster.wait_for_status("sort", lambda status: status["phase"] == "exchange", "the exchange has begun")
-    rerun = cluster.spawn(*command)
-    time.sleep(10)
-    cluster.run("cancel", "sort")
-    cluster.throttle_workers("2GB/s")
-    assert rerun.wait(expected_exit_code=None).exit_code != 0 or record in cluster.get_bytes("raw")

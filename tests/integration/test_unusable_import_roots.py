@@ -236,7 +236,6 @@ def test_failed_volume_below_a_root_neither_fails_a_rerun_nor_hides_a_correction
         cluster.run(*IMPORT, expected_exit_code=0 if corrected_index is None else EXIT_REFUSED)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a root that cannot be listed excuses errors below it")
 def test_error_below_a_root_without_read_permission_fails_a_rerun(start_cluster):
     cluster = start_cluster(nodes=3, disks=1)
     restart_with_permission_checks(cluster)

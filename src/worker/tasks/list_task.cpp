@@ -119,7 +119,9 @@ std::set<std::filesystem::path> add_root_failures(const TaskRun& run, const stor
 bool can_list_root(const storage::RootCalls& calls, const std::filesystem::path& root) {
   try {
     calls.run(root, [root] {
-      if (io::get_file_system().scandir(root, [](const std::string&) {}) != 0) io::throw_errno("list", root);
+      // A pattern without a wildcard in its first component needs no permission to read the root.
+      if (io::get_file_system().scandir(root, [](const std::string&) {}) != 0 && errno != EACCES)
+        io::throw_errno("list", root);
     });
     return true;
   } catch (const io::ResourceLimitError&) {

@@ -106,6 +106,8 @@ class MemoryRelay {
   explicit MemoryRelay(MemoryCallback callback) : callback_(std::move(callback)) {}
 
   void reserve_memory(std::size_t size) {
+    // Otherwise a wait for the memory of a sort would make the root count as hung.
+    const io::ScopedCallCounterSuspension suspension;
     const MutexLock lock(mutex_);
     if (!callback_) throw CancelledError("the listing has been abandoned");
     callback_(size);

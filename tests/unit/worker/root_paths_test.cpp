@@ -94,5 +94,19 @@ TEST_F(MatchGlobTest, RejectsSpecialFilesInvalidNamesAndMissingRoots) {
   expect_rejected("b", "import root");
 }
 
+TEST_F(MatchGlobTest, WaitForMemoryDoesNotCountAgainstTheTimeoutOfTheRoot) {
+  pb::SkippedPaths skipped;
+  io::DiskSet disks({{base_}});
+  const storage::RootCalls calls(disks, {base_ / "root-1"});
+  int reservation_count = 0;
+  const auto reserve_memory = [&](std::size_t) {
+    ++reservation_count;
+    for (int check_count = 0; check_count < 10'000; ++check_count)
+      ASSERT_EQ(calls.get_queue(base_ / "root-1")->check_deadline(Seconds(60)), std::nullopt);
+  };
+  EXPECT_EQ(match_glob("a/part-*", calls, skipped, {}, reserve_memory).size(), 2);
+  EXPECT_GT(reservation_count, 0);
+}
+
 }  // namespace
 }  // namespace pipesort::worker
