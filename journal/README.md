@@ -304,9 +304,11 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [A repeated API submission without `submission_id` can report an outdated success](bug-api-resubmission-uses-earlier-check.md)
 - [A backup replaced a symbolic link](bug-backup-replaces-link.md)
 - [One bad sector marked up to 4 MiB as damaged](bug-bad-sector-marks-request.md)
+- [A leader whose log blocked stopped the cluster](bug-blocked-log-stops-the-cluster.md)
 - [Twelve blocked reads stop all reads of a mount](bug-blocked-reads-stop-mount.md)
 - [A cancelled repair leaves an intact partition marked as corrupt](bug-cancelled-rebuild-unavailable.md)
 - [A changed imported file on a tmpfs stayed healthy](bug-changed-tmpfs-file-healthy.md)
+- [A client at its thread limit hung, or left its `put` running](bug-client-thread-limit.md)
 - [`sort-file /dev/fd/5 -` read its own output if descriptor 5 was closed](bug-closed-descriptor-as-input.md)
 - [`put NAME -` hung if its stdin was closed](bug-closed-stdin.md)
 - [Open: a consumer that compares only `attempt` misses a rollback](bug-consumer-misses-rollback.md)
@@ -315,6 +317,7 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [A worker that had died was marked as slow](bug-dead-worker-marked-slow.md)
 - [A deadline did not preempt while its job waited for a name](bug-deadline-behind-writer.md)
 - [A default `put` kept one copy for good](bug-default-replicas-during-outage.md)
+- [A delayed request ran after its client had exited](bug-delayed-request-runs-after-exit.md)
 - [A denial after a refused connection exits with 5](bug-denial-after-refused-connection.md)
 - [A command exited with 3 although it had taken effect](bug-denied-retry.md)
 - [A brief lack of descriptors marks intact input as bad](bug-descriptor-limit-marks-replica-bad.md)
@@ -325,19 +328,24 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [A dry run ignores a token's write prefix and priority](bug-dry-run-ignores-limits.md)
 - [An empty catalog revived revoked tokens](bug-empty-catalog-revives-tokens.md)
 - [An empty export succeeded without a marker](bug-empty-export-without-marker.md)
+- [A worker at its thread limit took 60 s to exit](bug-exit-waits-for-a-call-without-a-thread.md)
 - [`unexport --older-than` deleted a new export](bug-export-age-after-clock-correction.md)
 - [An export completed a directory in which Spark was writing](bug-export-into-spark-directory.md)
 - [A replaced export on down workers, and the modes of an export](bug-export-leftovers-and-modes.md)
 - [A queued export undid a later export or unexport](bug-export-order.md)
 - [An export that could not fit failed midway](bug-export-without-space.md)
+- [One failed `accept()` closed the leader's API for good](bug-failed-accept-closes-the-api.md)
+- [A disk that failed during a merge could end the round of every worker](bug-failed-release-cancels-scratch-requests.md)
 - [A lost worker and a failover during sampling fail an admitted sort](bug-failover-repeats-admission.md)
 - [`put NAME /dev/stdin` hung on a FIFO whose writer had finished](bug-fifo-on-stdin.md)
 - [A file that was finished during a registration stayed](bug-file-after-registration.md)
 - [`generate --parity` fails beside another job's reservation](bug-generate-reserves-no-parity.md)
+- [A `get` lost its lease while its FIFO had no reader](bug-get-loses-lease-at-fifo.md)
 - [A generation that a reader still held was never repaired](bug-held-generation-not-repaired.md)
 - [An import duplicates or omits files](bug-import-selects-wrong-files.md)
 - [Imported files did not follow their disks](bug-imports-on-reordered-disks.md)
 - [One bad block beside wrong parity cost a partition](bug-intact-blocks-rebuilt.md)
+- [`nodes retire` ended only 15 s after an interrupt](bug-interrupt-delays-retirement.md)
 - [An interrupted unexport leaves its staging directory](bug-interrupted-removal.md)
 - [An isolated worker fails a shared import with parity](bug-isolated-worker-fails-import.md)
 - [A job that lacked space waited for a put that was queued behind it](bug-job-waits-for-a-put-behind-it.md)
@@ -351,18 +359,23 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [A commit stores megabytes of skipped paths](bug-long-skipped-paths.md)
 - [A lookup of many keys failed in a rolling reboot, and stalled on a silent worker](bug-lookup-and-lost-workers.md)
 - [The lookup of an imported file shows unreadable datasets](bug-lookup-shows-unreadable-datasets.md)
+- [Without a leader, 32 lookups stopped all reads of a mount](bug-lookups-block-mount-reads.md)
+- [One holder with a lost root blocked a missed `unexport --older-than`](bug-lost-root-blocks-deferred-removal.md)
 - [Many files near the memory limit: a refused export, and a sort that hangs](bug-many-files-near-memory-limit.md)
 - [A dataset stayed unavailable after its file had returned](bug-mark-outlasts-open-failure.md)
+- [A rerun that had waited for memory exited with 0 and the old records](bug-memory-wait-hides-correction.md)
 - [A removal that 0.4.1 has deferred deletes another export or imported files](bug-migrated-removal-deletes-export.md)
 - [A misdirected write passed all checksums](bug-misdirected-sector.md)
+- [A handled signal hid a dataset from a caller outside the mount's PID namespace](bug-mount-in-pid-namespace.md)
 - [The unit `pipesort-mount` did not restart after a kill](bug-mount-unit-restart.md)
 - [No repair started while the queue was full](bug-no-repair-with-full-queue.md)
 - [The API took a null for an omitted value](bug-null-in-request.md)
 - [An etcd member that was down during a restore brought back the old catalog](bug-old-etcd-member-after-restore.md)
 - [An import took one file twice through two mounts of one host](bug-one-file-through-two-mounts.md)
-- [An overloaded worker counts as down after a failover from a paused leader](bug-overloaded-worker-misses-failover.md)
 - [A repair without room for parity deleted the original files](bug-originals-deleted-without-parity.md)
+- [A dataset that was written during an outage in a large rack lost its rack protection](bug-outage-in-a-large-rack-drops-protection.md)
 - [Two runs of one rollback destroyed the export that they restored](bug-overlapping-rollbacks.md)
+- [An overloaded worker counts as down after a failover from a paused leader](bug-overloaded-worker-misses-failover.md)
 - [The parity of a load on unequal racks exceeds its reservation](bug-parity-of-unequal-racks-exceeds-reservation.md)
 - [A sort behind a queued writer of its input is validated with the default key](bug-pending-input-default-key.md)
 - [A scrub that deadlines kept preempting blocked the automatic repair](bug-preempted-scrub-blocks-repair.md)
@@ -374,25 +387,36 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [Rebuilds always chose the disk that refused them](bug-rebuild-on-unwritable-disk.md)
 - [A rebuild waits for one hung disk although another has recovered](bug-rebuild-waits-for-hung-disk.md)
 - [A repeated put kept old records that end with their own CRC-32](bug-records-with-own-crc.md)
+- [`unexport . --older-than` did not forget an export that was gone](bug-removal-by-age-forgets-nothing.md)
 - [A sort did not notice the return of its removed imported input](bug-removed-import-not-checked.md)
 - [A repair forgot the mirrors below a missing root](bug-repair-forgets-mirrors.md)
 - [A repair failed for space although workers had room](bug-repair-ignores-distant-free-worker.md)
 - [A repair chose disks that another job had reserved](bug-repair-ignores-reservations.md)
 - [Repeated jobs reported a success that no longer held](bug-repeated-job-reports-stale-success.md)
+- [A repeated `put` replaced its dataset without the records of its stream](bug-repeated-put-drops-stream.md)
 - [A replaced machine displaces its live replacement](bug-replaced-machine-displaces-replacement.md)
+- [A rerun under the ID of an attempt dropped the requested ID](bug-rerun-drops-other-job-id.md)
 - [A rerun during the cleanup replaced an import by the remaining files](bug-rerun-during-input-removal.md)
+- [A repeated `import --parity` exited with 0 although its listing had failed](bug-rerun-ignores-listing-error.md)
 - [A repeated import of many files exits with 5 while a sort runs](bug-rerun-waits-for-memory.md)
 - [A reservation does not cover a lost failure domain](bug-reservation-ignores-domains.md)
+- [A request on a reset connection was audited without its address](bug-reset-connection-has-no-audit-address.md)
+- [A restore in place was deleted beside a staging directory](bug-restore-beside-staging-directory.md)
 - [A restore deleted a replaced dataset that a mount had open](bug-restore-drops-leases.md)
+- [A catalog restore destroyed datasets whose moved files a worker was still deleting](bug-restore-during-a-pending-discard.md)
 - [A restore forgets the removal that a down worker has missed](bug-restore-forgets-deferred-unexport.md)
 - [After a restore, import omits a newer worker that is down](bug-restore-forgets-newer-worker.md)
+- [The restore runbook fails after the replacement of two etcd members](bug-restore-runbook-after-member-replacement.md)
+- [A restored catalog adopts the workers of another cluster](bug-restored-catalog-adopts-foreign-workers.md)
 - [After a restore, running workers refused to repair a dataset that they had deleted](bug-restored-dataset-stays-deleted.md)
 - [A returning worker deletes a restored copy of an export](bug-restored-export-copy-deleted.md)
 - [`nodes retire` lowers the protection of a mirrored import](bug-retire-drops-mirror.md)
+- [`nodes retire` fails with thousands of datasets](bug-retire-exceeds-request-size.md)
 - [`nodes retire` fails for a loss on another worker](bug-retire-fails-for-loss-elsewhere.md)
 - [A data file without checksums was never deleted](bug-retire-leaves-file-without-checksums.md)
 - [A retirement left the files of a directory that the worker cannot enter](bug-retire-misses-unreadable-directory.md)
 - [The old files of a returned worker replaced an import](bug-returned-worker-outdates-import.md)
+- [An open root of a mount never listed a later dataset](bug-rewound-mount-root.md)
 - [A rollback needed a free block](bug-rollback-on-full-root.md)
 - [A rotation as root stops the services](bug-rotation-as-root.md)
 - [A sort deadlocked in its sample](bug-sample-waits-for-missing-buffers.md)
@@ -401,14 +425,18 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [A host with several workers turned off rack protection](bug-shared-host-disables-rack-protection.md)
 - [`nodes retire` took readers from a shared import](bug-shared-import-loses-readers.md)
 - [A shared import got no new reader after `nodes remove`](bug-shared-import-loses-removed-reader.md)
+- [A shared root keeps a removed export after its outage](bug-shared-root-keeps-removed-export.md)
+- [A listing of over 60 s makes every rerun exit with 5](bug-slow-check-fails-every-rerun.md)
 - [A small merge committed a history without rack protection](bug-small-merge-without-rack-protection.md)
 - [A small sort put both replicas into one rack](bug-small-sort-replicas-in-one-rack.md)
 - [An import omits a worker that is newer than a restored etcd snapshot](bug-snapshot-omits-new-worker.md)
 - [A job that waits for space loses its precedence](bug-space-wait-loses-precedence.md)
 - [A replica that a scrub had rewritten failed its next read](bug-stale-checksums-after-repair.md)
+- [A sort could wait for a hung disk, although its input had a second replica](bug-stale-order-of-slow-disks.md)
 - [A standby exited if it won an election while its credential files were being replaced](bug-standby-exits-during-credential-replacement.md)
 - [A worker with an import root on a dead disk could not start](bug-start-with-dead-root.md)
 - [`put NAME /dev/stdin` read a header that the shell had consumed](bug-stdin-path-rereads-header.md)
+- [The return of a worker makes the others exceed their `memory`](bug-surplus-confirmations-exceed-memory.md)
 - [Commands print another client's terminal escape codes](bug-terminal-escape-codes.md)
 - [A sort ran out of space on failure domains of unequal size](bug-unequal-domains-exceed-reservation.md)
 - [`unexport --older-than` left a deep export, and exited with 0](bug-unexport-misses-deep-export.md)
@@ -418,3 +446,4 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [Three checks refused valid input that 0.4.1 accepts](bug-valid-input-is-refused.md)
 - [An export that waited for its input delayed all others](bug-waiting-export-blocks-others.md)
 - [One worker that could not create threads failed every sort](bug-worker-without-threads.md)
+- [`/dev/fd/N` of a file that was just written was refused](bug-written-descriptor-refused.md)

@@ -15,3 +15,4 @@ would have to drop audit events. With only that change, the blocked leader still
 
 **Cost.** One uncontended lock and an empty flush for each heartbeat, which was not timed. A log that stalls for `election_timeout` now
 causes a failover, and one that stalls for `failure_timeout` the loss of its worker.
+A tester of the fix, which is a model, found that a log which is read at only 1.5 to 2.5 kB/s does too, during an `expire` of 600 datasets. At 4 kB/s no term ended.
