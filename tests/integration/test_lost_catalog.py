@@ -101,6 +101,7 @@ def test_second_start_under_a_mistyped_prefix_revives_no_token(start_cluster, is
     cluster.start()
     wait_for_worker(cluster, "worker-0")
     assert get_listing_status(cluster, token) == 401
+    assert get_listing_status(cluster, valid_token) == 200
     restart_under_prefix(cluster, "/current/")
     wait_for_worker(cluster, "worker-0")
     assert get_listing_status(cluster, token) == 401

@@ -158,7 +158,7 @@ TEST_F(KeySearchTest, SilentWorkerIsAwaitedOnlyOnceForAllOfItsIndexes) {
     std::this_thread::sleep_for(std::chrono::seconds(1));
     throw UnavailableError("the worker is silent");
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 1), "timeout_count");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 1), "Which is: 2\n");
 }
 
 TEST_F(KeySearchTest, IndexOfOtherRecordsIsReportedAsCorruption) {
