@@ -16,6 +16,6 @@ and bypass the member's own replica after its timeout.
 
 **Test.** `test_sort_reads_a_stalled_disk_instead_of_waiting_for_a_hung_one` is an expected failure. Its sort is still in the sample 30 s after the slow disk
 has begun to answer at 2 MB/s, and the log shows the refused fetches. With 1 GB/s instead, the stall ends and the sort succeeds at once.
-The test is not strict, because a stall depends on measured rates. It does not cover the restart of the round.
+The test is not strict, because a stall depends on measured rates: it passed in 1 of 5 runs. It does not cover the restart of the round.
 
 **Cost.** None.
