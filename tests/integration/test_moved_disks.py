@@ -51,13 +51,28 @@ def test_disks_are_reordered_during_a_repair(start_cluster, options, tolerance):
     assert_same_records(cluster.get_bytes("data"), RECORDS)
 
 
-def test_target_of_a_finished_copy_reorders_its_disks_before_the_commit(start_cluster):
+def try_start_repair_with_two_targets(start_cluster):
+    """Returns None unless workers 1 and 2 each get a copy. A repair avoids disks whose calibration was slow."""
     cluster = start_cluster(nodes=1, disks=2)
     cluster.put_bytes("data", RECORDS, "--replicas", 1)
     cluster.start(nodes=3)
     cluster.throttle_workers("20kB/s", [2])
     cluster.run("nodes", "drain", "worker-0")
     cluster.run("repair", "--job-id", "repair", "--detach")
+
+    def list_targets(status):
+        return {node["name"] for node in status["nodes"]} - {"worker-0"}
+
+    status = cluster.wait_for_status("repair", lambda status: list_targets(status) or status["state"] == "succeeded",
+                                     "it copies")
+    if list_targets(status) == {"worker-1", "worker-2"}:
+        return cluster
+    cluster.destroy()
+    return None
+
+
+def test_target_of_a_finished_copy_reorders_its_disks_before_the_commit(start_cluster):
+    cluster = wait_until(lambda: try_start_repair_with_two_targets(start_cluster), "the repair has two targets")
     wait_until(lambda: list_data_files(cluster, 1), "its copy is complete")
     cluster.wait_for_status("repair", lambda status: status["progress"] >= 0.5, "the copy is reported")
     restart_with_disks(cluster, 1, [1, 0])

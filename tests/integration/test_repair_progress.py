@@ -154,6 +154,9 @@ def test_rebuild_avoids_a_disk_that_refuses_files_in_spite_of_free_bytes(start_c
         disk = cluster.list_disks(1)[0]
         if "repair" in job:
             assert any([corrupt_file(path) for path in disk.glob("data/*/*.dat")])
+        # The worker creates these after the commit, and the limit cannot be set below the inodes in use.
+        for directory in disk.glob("data/*"):
+            wait_until((directory / "published").exists, f"{directory} is published")
         exhaust_inodes(disk)
         cluster.run(*job)
         assert get_condition(cluster) == ("healthy", 2)
