@@ -10,6 +10,10 @@ output, the same command as `night` exited with 0 and deleted the merged records
 **Fix.** A repetition of the command that has written the output keeps that output's entries for its base ID and its attempts. Either ID
 may still repeat the sort until another job writes the dataset.
 
-**Test.** `test_rerun_under_one_id_of_a_sort_keeps_its_other_id` fails on the old code after a merge. The tester's script passes.
+**Failed attempt.** The first version compared the spelling of the IDs. A tester of it, which is a model, showed that `daily.20270109` then inherited
+the unrelated ID `daily`, which refused a later merge, and that `night.2` still dropped `night.3`. Only the stored entries of attempts count now.
+
+**Test.** `test_rerun_under_one_id_of_a_sort_keeps_its_other_id` fails on the old code after a merge, and
+`test_output_does_not_inherit_an_id_that_only_resembles_an_attempt` with the first version. The testers' scripts pass.
 
 **Cost.** A manifest keeps one short entry for each attempt number that has written its name.

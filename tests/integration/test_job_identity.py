@@ -217,7 +217,7 @@ def test_sort_under_the_id_of_a_cancelled_attempt_replaces_only_its_own_result(s
 
 
 @pytest.mark.parametrize("has_later_merge", [False, True])
-@pytest.mark.parametrize("rerun_id, last_id", [("night.3", "night"), ("night", "night.3")])
+@pytest.mark.parametrize("rerun_id, last_id", [("night.3", "night"), ("night", "night.3"), ("night.2", "night.3")])
 def test_rerun_under_one_id_of_a_sort_keeps_its_other_id(start_cluster, rerun_id, last_id, has_later_merge):
     command = ["sort", "feed", "out", "--replace"]
     cluster = succeed_as_third_attempt(start_cluster, command, "night")
@@ -230,6 +230,18 @@ def test_rerun_under_one_id_of_a_sort_keeps_its_other_id(start_cluster, rerun_id
     exit_code = EXIT_REFUSED if has_later_merge else 0
     cluster.run(*command, "--retry-failed", "--job-id", last_id, expected_exit_code=exit_code)
     assert_same_records(cluster.get_bytes("out"), sort_records(FEED + BASE if has_later_merge else FEED))
+
+
+@pytest.mark.parametrize("job_ids", [("daily", "daily.20270109"), ("daily.20270109", "daily")])
+def test_output_does_not_inherit_an_id_that_only_resembles_an_attempt(start_cluster, job_ids):
+    cluster = start_cluster_with_short_history(start_cluster)
+    cluster.put_bytes("history", BASE)
+    for job_id in job_ids:
+        cluster.put_bytes("feed", FEED, "--replace")
+        cluster.run("sort", "feed", "out", "--replace", "--job-id", job_id)
+    run_unrelated_job(cluster)
+    cluster.run("sort", "history", "out", "history", "--replace", "--job-id", job_ids[0])
+    assert_same_records(cluster.get_bytes("history"), sort_records(BASE + FEED))
 
 
 def test_repeated_put_of_a_stream_checks_the_expected_count(cluster):

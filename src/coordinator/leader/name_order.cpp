@@ -47,15 +47,25 @@ std::string make_attempt_entry(const std::string& attempt_id, const pb::JobRecor
   return fmt::format("{}/{:016x}", attempt_id, compute_command_fingerprint(record.status().request()));
 }
 
-// Whether the IDs are equal, or one is that of an attempt of the other.
-bool are_attempt_aliases(std::string_view first_id, std::string_view second_id) {
-  return parse_attempt_number(first_id, second_id) || parse_attempt_number(second_id, first_id);
-}
-
-// Whether `record` repeats the command that has written the dataset, under its ID or that of one of its attempts.
-bool is_repeated_under_attempt_id(const pb::DatasetHeader& header, const pb::JobRecord& record) {
-  return are_attempt_aliases(get_requested_job_id(record), header.requested_job_id()) &&
-         header.command_fingerprint() == compute_command_fingerprint(record.status().request());
+// Returns the entries of `output` for the attempts of the command that has written it, and for their requested IDs.
+// Returns none unless `record` repeats that command under one of those IDs.
+std::set<std::string> list_repeated_job_ids(const pb::Manifest& output, const pb::JobRecord& record) {
+  if (output.header().command_fingerprint() != compute_command_fingerprint(record.status().request())) return {};
+  const std::string suffix = make_attempt_entry("", record);
+  std::set<std::string> entries;
+  for (const std::string& entry : output.contained_job_ids()) {
+    if (!entry.ends_with(suffix)) continue;
+    entries.insert(entry);
+    const std::string attempt_id = entry.substr(0, entry.size() - suffix.size());
+    for (const std::string& job_id : {attempt_id, attempt_id.substr(0, attempt_id.rfind('.'))}) {
+      if (contains_job(output, job_id)) entries.insert(job_id);
+    }
+  }
+  const auto is_listed = [&](const std::string& job_id) {
+    return entries.contains(job_id) || entries.contains(job_id + suffix);
+  };
+  if (!is_listed(get_requested_job_id(record)) || !is_listed(output.header().requested_job_id())) return {};
+  return entries;
 }
 
 // Up to release 0.4.1, contained_job_ids omits the ID of an attempt and a generated one. Only the header has that of
@@ -225,13 +235,8 @@ std::set<std::string> list_contained_job_ids(const DatasetRegistry& datasets, co
   for (const std::uint32_t number : record.earlier_attempt_numbers())
     job_ids.insert(make_attempt_entry(make_attempt_id(get_requested_job_id(record), number), record));
   // The output of a repetition also stands for the other IDs under which its command has run.
-  if (const std::string& name = record.status().request().sort().output(); datasets.has_name(name)) {
-    const auto output = datasets.get_by_name(name)->get_manifest();
-    if (!is_repeated_under_attempt_id(output->header(), record)) return job_ids;
-    for (const std::string& entry : output->contained_job_ids()) {
-      if (are_attempt_aliases(entry.substr(0, entry.find('/')), get_requested_job_id(record))) job_ids.insert(entry);
-    }
-  }
+  if (const std::string& name = record.status().request().sort().output(); datasets.has_name(name))
+    job_ids.merge(list_repeated_job_ids(*datasets.get_by_name(name)->get_manifest(), record));
   return job_ids;
 }
 
@@ -253,7 +258,7 @@ void refuse_contained_job(const DatasetRegistry& datasets, const pb::JobRecord& 
   if (!datasets.has_name(name) || std::ranges::count(inputs, name) > 0) return;
   const auto output = datasets.get_by_name(name)->get_manifest();
   if (!contains_records(*output) || output->header().job_id() == job_id || is_written_by_attempt(*output, record) ||
-      is_repeated_under_attempt_id(output->header(), record)) {
+      !list_repeated_job_ids(*output, record).empty()) {
     return;
   }
   throw RefusedError(
