@@ -298,7 +298,8 @@ def test_restore_on_one_other_holder_keeps_the_missed_part(start_cluster, restor
 
 
 @requires_fuse
-def test_restore_during_the_inspection_of_a_hung_holder_keeps_the_missed_part(start_cluster, tmp_path):
+@pytest.mark.parametrize("has_late_answer", [False, True])
+def test_restore_during_the_inspection_of_a_hung_holder_keeps_the_missed_part(start_cluster, tmp_path, has_late_answer):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
     roots = [tmp_path / f"root-{index}" for index in range(3)]
     (tmp_path / "backing").mkdir()
@@ -314,8 +315,13 @@ def test_restore_during_the_inspection_of_a_hung_holder_keeps_the_missed_part(st
         cluster.start_process("worker", 2)
         wait_until(lambda: count_started_tasks(cluster, 1, "removal") > task_count, "worker 1 is asked")
         shutil.copytree(backup, roots[0] / "night")
-        # This fails the inspection, as io_timeout would.
-        daemon.kill()
+        if has_late_answer:
+            # Longer than kMaxInspectionSeconds.
+            time.sleep(2.5)
+            daemon.send_signal(signal.SIGCONT)
+        else:
+            # This fails the inspection, as io_timeout would.
+            daemon.kill()
         check_restored_part(cluster, 2, roots[2] / "night")
 
 

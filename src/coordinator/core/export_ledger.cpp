@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::size_t kMaxCleanupCount = 10'000;
 constexpr std::size_t kMaxReferenceWorkerCount = 3;
+// An inspection that takes longer outdates the answers of the other reference workers.
+constexpr double kMaxInspectionSeconds = 2;
 constexpr double kMinRetrySeconds = 1;
 constexpr double kMaxRetrySeconds = 600;
 
@@ -322,6 +324,7 @@ void ExportLedger::start_task(std::uint64_t attempt, const std::string& worker) 
     // The answers so far will be outdated when one of them returns.
     if (names.empty()) {
       progress.failed_workers.clear();
+      progress.late_workers.clear();
       return progress.inspected_workers.clear();
     }
     // Only a holder that has run its cleanup can answer in place of one whose inspection has failed.
@@ -333,6 +336,7 @@ void ExportLedger::start_task(std::uint64_t attempt, const std::string& worker) 
   pb::ExportTask inspection = cleanup.record.task();
   inspection.set_mode(pb::ExportTask::unexport);
   inspection.set_step(pb::ExportTask::inspect);
+  progress.inspection_start_seconds = term_.get_seconds();
   progress.task_id =
       tasks_.start_task(term_.environment.generate_id(), reference_worker, make_task_spec(std::move(inspection)),
                         std::bind_front(&ExportLedger::handle_reference_report, this, attempt, worker, reference_worker,
@@ -371,10 +375,13 @@ void ExportLedger::handle_reference_report(std::uint64_t attempt, const std::str
   // A root that has been unusable since the job keeps its worker's cleanup pending, and must not delay others for good.
   const bool may_retry = has_pending_cleanup && progress.retry_count < kMaxReferenceWorkerCount;
   if (!is_live || (may_retry_help(report) && may_retry)) return schedule_retry(progress);
-  if (may_retry_help(report) && !has_pending_cleanup) {
-    progress.failed_workers.insert(reference_worker);
-    // The failure may have taken io_timeout, so the other workers are asked again.
+  const bool has_failed = may_retry_help(report) && !has_pending_cleanup;
+  if (has_failed) progress.failed_workers.insert(reference_worker);
+  const bool is_late = term_.get_seconds() - progress.inspection_start_seconds > kMaxInspectionSeconds;
+  // The others are asked again only once for each late worker, so that several slow ones do not alternate for good.
+  if (has_failed || (is_late && progress.late_workers.insert(reference_worker).second)) {
     progress.inspected_workers = progress.failed_workers;
+    progress.inspected_workers.insert(reference_worker);
   }
   start_task(attempt, worker);
 }

@@ -91,6 +91,9 @@ class ExportLedger {
     std::set<std::uint64_t> restored_export_ids;
     // The members of `inspected_workers` that have run their own cleanup, and could not search all of their roots.
     std::set<std::string> failed_workers;
+    // The reference workers whose inspection has been slow in this try.
+    std::set<std::string> late_workers;
+    double inspection_start_seconds = 0;
   };
 
   struct Cleanup {
