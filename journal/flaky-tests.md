@@ -242,3 +242,12 @@ Of 110,000 `status` and `cluster throttle` commands, only three took more than 1
 About 1,200 tests from the files that have changed since 0.4.1 ran at least once with delayed commands and once with delayed system calls. The 820 unit tests
 outside the coordinator, the planner, the record layer and the power-loss tests passed with delayed threads and locks. One window remains: `test_get_fails_over_in_mid_stream` failed once
 with up to 1.5 s between its first byte and its kill, which are adjacent statements. The throttled worker needs about 2 s for its records. The test is unchanged.
+
+## 0.5.0: two set-ups that failed in a whole run
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `test_target_of_a_finished_copy_reorders_its_disks_before_the_commit` | The repair gave worker 1 no copy. It avoids slow disks, so the likely cause is a calibration under load | The set-up starts over, before the fault, unless both workers get a copy |
+| `test_rebuild_avoids_a_disk_that_refuses_files_in_spite_of_free_bytes` | The remount with `nr_inodes` failed. The likely cause is that the worker created the marker `published` after the inodes had been counted | The test first waits for the markers |
+
+Their assertions are unchanged, and each case then passed 30 of 30 runs.
