@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Test.** `test_interrupt_ends_a_retirement_that_waits_for_a_reader`.
+
+**Residue.** An independent tester of this fix, which is a model, saw that without a leader the command still takes the 15 s, and exits
+with 5 without the message. The loop checks the token only between its requests. This is no regression. No fix was tried, because it was found too
+shortly before the release. `test_interrupt_ends_a_retirement_without_a_leader` in test_drained_state.py is an expected failure that is not strict.

@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import time
 
 import pytest
 from harness.api_proxy import run_api_proxy
@@ -126,14 +127,34 @@ def test_retirement_waits_for_a_reader_of_imported_files(cluster):
     retirement.wait()
 
 
-def test_interrupt_ends_a_retirement_that_waits_for_a_reader(cluster):
+def spawn_retirement_that_waits_for_a_reader(cluster):
     cluster.write_import_file(0, 0, "part", RECORDS)
     cluster.run("import", "data", "--glob", "part")
     # The lease keeps the worker draining.
     acquire_lease(cluster)
-    retirement = spawn_waiting_retirement(cluster, "worker-0", "files of [data]")
+    return spawn_waiting_retirement(cluster, "worker-0", "files of [data]")
+
+
+def test_interrupt_ends_a_retirement_that_waits_for_a_reader(cluster):
+    retirement = spawn_retirement_that_waits_for_a_reader(cluster)
     retirement.process.send_signal(signal.SIGTERM)
     assert "worker-0 keeps draining" in retirement.wait(expected_exit_code=EXIT_UNAVAILABLE).stderr
+
+
+@pytest.mark.xfail(strict=False, reason="the request for the worker's status ignores the stop token")
+def test_interrupt_ends_a_retirement_without_a_leader(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1)
+    retirement = spawn_retirement_that_waits_for_a_reader(cluster)
+    try:
+        cluster.kill("coordinator", 0)
+        # The signal must arrive after the next poll has begun.
+        time.sleep(3)
+        retirement.process.send_signal(signal.SIGTERM)
+        retirement.wait(expected_exit_code=EXIT_UNAVAILABLE, timeout_seconds=10)
+        assert "worker-0 keeps draining" in retirement.stderr
+    finally:
+        retirement.process.kill()
+        retirement.process.wait()
 
 
 def test_crashed_worker_is_not_drained(start_cluster):

@@ -128,3 +128,23 @@ def test_requests_that_wait_for_a_leader_delay_no_read(start_cluster, tmp_path):
         finally:
             cluster.start()
         assert [caller.wait(timeout=COMMAND_TIMEOUT_SECONDS) for caller in callers] == [0] * len(callers)
+
+
+@pytest.mark.xfail(strict=False, reason="lookups of dataset names and opens of files share 8 threads")
+def test_lookups_that_wait_for_a_leader_delay_no_open_in_an_open_dataset(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, disks=1, threads=1)
+    cluster.put_bytes("data", make_records(1000))
+    cluster.client_config.write_text('retry_timeout = "15s"\n' + cluster.client_config.read_text())
+    with mount_cluster(cluster, tmp_path) as mount_point:
+        directory_descriptor = os.open(mount_point / "data", os.O_RDONLY)
+        try:
+            cluster.kill("coordinator", 0)
+            for _ in range(8):
+                subprocess.run(["timeout", "0.3", "stat", mount_point / "data"])
+            start_time = time.monotonic()
+            os.close(os.open("part-0000000.dat", os.O_RDONLY, dir_fd=directory_descriptor))
+            open_seconds = time.monotonic() - start_time
+        finally:
+            os.close(directory_descriptor)
+            cluster.start()
+    assert open_seconds < 5

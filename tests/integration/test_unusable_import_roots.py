@@ -7,7 +7,7 @@ import pytest
 
 from harness.corruption import create_mapped_file
 from harness.disk_images import mount_image, use_disk_images
-from harness.exports import restart_with_permission_checks, restart_with_roots
+from harness.exports import PERMISSION_CHECK_PREFIX, restart_with_permission_checks, restart_with_roots
 from harness.mounts import mount_bindfs, requires_fuse
 from harness.program import BINARY, EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import make_records
@@ -251,3 +251,21 @@ def test_error_below_a_root_without_read_permission_fails_a_rerun(start_cluster)
     finally:
         directory.parent.chmod(0o755)
         subprocess.run(["rm", "-rf", name], cwd=directory, check=True)
+
+
+@requires_fuse
+@pytest.mark.xfail(strict=False, reason="EACCES from the listing of a root that access() permits counts as transient")
+def test_rerun_with_a_count_ignores_a_root_whose_server_denies_the_listing(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, disks=1, threads=1)
+    backing_directory, root = tmp_path / "backing", tmp_path / "root"
+    (backing_directory / "night").mkdir(parents=True)
+    (backing_directory / "night/part").write_bytes(RECORDS)
+    with mount_bindfs(backing_directory, root, "--perms=a+rX", command_prefix=PERMISSION_CHECK_PREFIX):
+        restart_with_roots(cluster, lambda index: [root if index == 0 else tmp_path / f"root-{index}"])
+        cluster.run(*IMPORT, "--expect-files", 1)
+        cluster.client_config.write_text('retry_timeout = "5s"\n' + cluster.client_config.read_text())
+        backing_directory.chmod(0o311)
+        try:
+            cluster.run(*IMPORT, "--expect-files", 1)
+        finally:
+            backing_directory.chmod(0o755)

@@ -11,6 +11,9 @@ from harness.program import BINARY
 from harness.records import compute_checksum, make_records
 from harness.waiting import wait_until
 
+# Permissions do not stop root, unless it lacks these capabilities.
+PERMISSION_CHECK_PREFIX = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+
 
 def get_shared_export_root(cluster):
     return cluster.directory / "worker-0" / "disk-shared" / "export"
@@ -97,10 +100,8 @@ def restart_with_roots(cluster, list_roots):
 
 
 def restart_with_permission_checks(cluster):
-    """Permissions do not stop root, unless it lacks these capabilities."""
     cluster.stop()
-    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
-    subprocess.run([*prefix, BINARY, "cluster", "start", "--directory", cluster.directory], check=True)
+    subprocess.run([*PERMISSION_CHECK_PREFIX, BINARY, "cluster", "start", "--directory", cluster.directory], check=True)
 
 
 def make_exports_importable(cluster):

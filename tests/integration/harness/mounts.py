@@ -32,11 +32,12 @@ def mount_cluster(cluster, directory, *arguments):
 
 
 @contextmanager
-def mount_bindfs(backing_directory, mount_point):
+def mount_bindfs(backing_directory, mount_point, *extra_options, command_prefix=()):
     """Yields the Popen of the daemon. While it is paused, the file system hangs, as NFS does without its server."""
     mount_point.mkdir(exist_ok=True)
     options = ["-f", "--no-allow-other", "-o", "nonempty,attr_timeout=0,entry_timeout=0"]
-    daemon = subprocess.Popen(["bindfs", *options, backing_directory, mount_point], stderr=subprocess.PIPE)
+    command = [*command_prefix, "bindfs", *options, *extra_options, backing_directory, mount_point]
+    daemon = subprocess.Popen(command, stderr=subprocess.PIPE)
     wait_until(lambda: daemon.poll() is not None or mount_point.is_mount(), f"{mount_point} is mounted")
     if daemon.returncode is not None:
         pytest.skip(f"this user cannot mount FUSE file systems: {daemon.stderr.read()}")
