@@ -320,6 +320,7 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [A delayed request ran after its client had exited](bug-delayed-request-runs-after-exit.md)
 - [A denial after a refused connection exits with 5](bug-denial-after-refused-connection.md)
 - [A command exited with 3 although it had taken effect](bug-denied-retry.md)
+- [Every rerun exits with 5 if a file server denies the listing of a root](bug-denied-root-listing-fails-rerun.md)
 - [A brief lack of descriptors marks intact input as bad](bug-descriptor-limit-marks-replica-bad.md)
 - [A deeply dotted TOML key crashes a process](bug-dotted-toml-key.md)
 - [With a worker down, a replacement drops rack protection](bug-down-worker-drops-rack-protection.md)
@@ -337,6 +338,7 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [One failed `accept()` closed the leader's API for good](bug-failed-accept-closes-the-api.md)
 - [A disk that failed during a merge could end the round of every worker](bug-failed-release-cancels-scratch-requests.md)
 - [A lost worker and a failover during sampling fail an admitted sort](bug-failover-repeats-admission.md)
+- [A sort waits for a hung disk if the disk of the other replica is stalled](bug-fetch-from-a-stalled-disk.md)
 - [`put NAME /dev/stdin` hung on a FIFO whose writer had finished](bug-fifo-on-stdin.md)
 - [A file that was finished during a registration stayed](bug-file-after-registration.md)
 - [`generate --parity` fails beside another job's reservation](bug-generate-reserves-no-parity.md)
@@ -351,6 +353,7 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [A job that lacked space waited for a put that was queued behind it](bug-job-waits-for-a-put-behind-it.md)
 - [A repair wrote key indexes to full disks](bug-key-index-on-full-disk.md)
 - [The rerun of a killed `catalog restore` was refused](bug-killed-restore-refused.md)
+- [A slow holder let a returning worker delete a part that had just been restored](bug-late-inspection-outdates-answers.md)
 - [A missed deadline fires no alert](bug-late-job-alert.md)
 - [A leftover next/token gives a client an invalid token](bug-leftover-next-token.md)
 - [Four defects at the limits of `get` and `sort-file`](bug-limits-of-get-and-sort-file.md)
@@ -359,11 +362,13 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [A commit stores megabytes of skipped paths](bug-long-skipped-paths.md)
 - [A lookup of many keys failed in a rolling reboot, and stalled on a silent worker](bug-lookup-and-lost-workers.md)
 - [The lookup of an imported file shows unreadable datasets](bug-lookup-shows-unreadable-datasets.md)
+- [Without a leader, eight lookups delay the opening of files in an open dataset directory](bug-lookups-block-mount-opens.md)
 - [Without a leader, 32 lookups stopped all reads of a mount](bug-lookups-block-mount-reads.md)
 - [One holder with a lost root blocked a missed `unexport --older-than`](bug-lost-root-blocks-deferred-removal.md)
 - [Many files near the memory limit: a refused export, and a sort that hangs](bug-many-files-near-memory-limit.md)
 - [A dataset stayed unavailable after its file had returned](bug-mark-outlasts-open-failure.md)
 - [A rerun that had waited for memory exited with 0 and the old records](bug-memory-wait-hides-correction.md)
+- [Eight reruns that wait for memory stop the reads of their root, and can fail a sort](bug-memory-waits-block-root.md)
 - [A removal that 0.4.1 has deferred deletes another export or imported files](bug-migrated-removal-deletes-export.md)
 - [A misdirected write passed all checksums](bug-misdirected-sector.md)
 - [A handled signal hid a dataset from a caller outside the mount's PID namespace](bug-mount-in-pid-namespace.md)
@@ -372,6 +377,7 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [The API took a null for an omitted value](bug-null-in-request.md)
 - [An etcd member that was down during a restore brought back the old catalog](bug-old-etcd-member-after-restore.md)
 - [An import took one file twice through two mounts of one host](bug-one-file-through-two-mounts.md)
+- [A sort kept the worker whose outgoing packets were lost](bug-one-way-cut-restarts-rounds.md)
 - [A repair without room for parity deleted the original files](bug-originals-deleted-without-parity.md)
 - [A dataset that was written during an outage in a large rack lost its rack protection](bug-outage-in-a-large-rack-drops-protection.md)
 - [Two runs of one rollback destroyed the export that they restored](bug-overlapping-rollbacks.md)
@@ -387,6 +393,7 @@ fixes cost, and [contradictions-and-exceptions](contradictions-and-exceptions.md
 - [Rebuilds always chose the disk that refused them](bug-rebuild-on-unwritable-disk.md)
 - [A rebuild waits for one hung disk although another has recovered](bug-rebuild-waits-for-hung-disk.md)
 - [A repeated put kept old records that end with their own CRC-32](bug-records-with-own-crc.md)
+- [A root that recovers during a rerun's wait for memory still counts as hung](bug-recovered-root-stays-hung.md)
 - [`unexport . --older-than` did not forget an export that was gone](bug-removal-by-age-forgets-nothing.md)
 - [A sort did not notice the return of its removed imported input](bug-removed-import-not-checked.md)
 - [A repair forgot the mirrors below a missing root](bug-repair-forgets-mirrors.md)
