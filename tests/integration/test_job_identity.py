@@ -244,6 +244,53 @@ def test_output_does_not_inherit_an_id_that_only_resembles_an_attempt(start_clus
     assert_same_records(cluster.get_bytes("history"), sort_records(BASE + FEED))
 
 
+RETRIED_SORT = ["sort", "feed", "out", "--replace", "--retry-failed", "--job-id"]
+
+
+def cancel_next_attempt(cluster, job_id):
+    """Replaces `feed` by an upload that keeps the attempt queued. Returns the ID of the attempt."""
+    upload = start_stream_put(cluster, "feed", f"upload-{job_id}", "--record-format", "binary", "--replace")
+    attempt_id = cluster.run_json(*RETRIED_SORT, job_id, "--detach")["job_id"]
+    cluster.run("cancel", attempt_id)
+    upload.process.stdin.write(FEED)
+    upload.wait()
+    return attempt_id
+
+
+def forget_jobs(cluster, job_count):
+    for _ in range(job_count):
+        run_unrelated_job(cluster)
+
+
+def test_unrelated_retried_jobs_of_one_command_are_no_repetitions(start_cluster):
+    """The output of `tuesday` lists the attempts of `monday` through its input."""
+    cluster = start_cluster_with_short_history(start_cluster, max_finished_job_count=5)
+    cluster.put_bytes("history", BASE)
+    cancel_next_attempt(cluster, "monday")
+    assert cluster.run_json(*RETRIED_SORT, "monday")["job_id"] == "monday.2"
+    cancel_next_attempt(cluster, "tuesday")
+    cluster.run("sort", "out", "history", "feed", "--replace")
+    cluster.run(*RETRIED_SORT, "tuesday")
+    forget_jobs(cluster, 5)
+    cluster.put_bytes("feed", FEED, "--replace")
+    cluster.run(*RETRIED_SORT, "monday", expected_exit_code=EXIT_REFUSED)
+    assert_same_records(cluster.get_bytes("out"), sort_records(FEED + BASE))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no manifest lists an attempt after the last success")
+def test_rerun_under_a_later_cancelled_attempt_keeps_the_requested_id(start_cluster):
+    cluster = start_cluster_with_short_history(start_cluster, max_finished_job_count=5)
+    cluster.put_bytes("history", BASE)
+    cluster.put_bytes("feed", BASE)
+    cluster.run(*RETRIED_SORT, "night")
+    attempt_id = cancel_next_attempt(cluster, "night")
+    forget_jobs(cluster, 5)
+    cluster.run(*RETRIED_SORT, attempt_id)
+    cluster.run("sort", "out", "history", "out", "--replace")
+    forget_jobs(cluster, 5)
+    cluster.run(*RETRIED_SORT, "night", expected_exit_code=EXIT_REFUSED)
+
+
 def test_repeated_put_of_a_stream_checks_the_expected_count(cluster):
     arguments = ["put", "counted", "-", "--job-id", "counted", "--expect-records"]
     for _ in range(2):

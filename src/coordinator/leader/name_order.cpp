@@ -52,19 +52,22 @@ std::string make_attempt_entry(const std::string& attempt_id, const pb::JobRecor
 std::set<std::string> list_repeated_job_ids(const pb::Manifest& output, const pb::JobRecord& record) {
   if (output.header().command_fingerprint() != compute_command_fingerprint(record.status().request())) return {};
   const std::string suffix = make_attempt_entry("", record);
+  const auto get_base_id = [](const std::string& attempt_id) { return attempt_id.substr(0, attempt_id.rfind('.')); };
+  const std::string& writer_id = output.header().requested_job_id();
+  const std::string writer_base_id = contains_job(output, writer_id + suffix) ? get_base_id(writer_id) : writer_id;
   std::set<std::string> entries;
   for (const std::string& entry : output.contained_job_ids()) {
     if (!entry.ends_with(suffix)) continue;
-    entries.insert(entry);
     const std::string attempt_id = entry.substr(0, entry.size() - suffix.size());
-    for (const std::string& job_id : {attempt_id, attempt_id.substr(0, attempt_id.rfind('.'))}) {
+    const std::string base_id = get_base_id(attempt_id);
+    // An input may contain unrelated jobs of the same command.
+    if (base_id != writer_id && base_id != writer_base_id) continue;
+    for (const std::string& job_id : {entry, attempt_id, base_id}) {
       if (contains_job(output, job_id)) entries.insert(job_id);
     }
   }
-  const auto is_listed = [&](const std::string& job_id) {
-    return entries.contains(job_id) || entries.contains(job_id + suffix);
-  };
-  if (!is_listed(get_requested_job_id(record)) || !is_listed(output.header().requested_job_id())) return {};
+  const std::string& requested_id = get_requested_job_id(record);
+  if (!entries.contains(requested_id) && !entries.contains(requested_id + suffix)) return {};
   return entries;
 }
 
