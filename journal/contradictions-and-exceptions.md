@@ -8,11 +8,11 @@ stated exceptions that allow a loss, a wrong result or a leak under default sett
 | The two statements | Settled as |
 | --- | --- |
 | A job never deletes its input, but `sort history FEED history --replace` does | Wording. The user asks for that replacement. The old generation stays until its successor is proven and as well protected, and a failed job leaves it |
-| A job is refused before it starts, but can fail for space midway | The stronger one. A sort [reserves space for its losses](bug-a-4-space-after-loss.md), and [keeps it](bug-k14-second-loss.md). [An export](bug-export-without-space.md) was the other case |
-| No mixed results, but exports and mount paths allow them | The manifest is atomic. [An export's marker](bug-d-6-old-files-under-new-marker.md) covers only its own files, and [an import](bug-d-8-mixed-input.md) takes one whole attempt. The rest is below |
-| Jobs finish with slow machines, but one night did not | The stronger one: [K13](bug-k13-stalled-connections.md), shown on up to 200 workers |
-| A replacement gets its full protection first, except for racks | The stronger one: [K2](bug-k2-parity-inside-racks.md) |
-| Output survives two machines, or only one | The stronger one wherever the live workers and their space allow it: [K4](bug-k4-reduced-protection.md). Otherwise the choice is between less protection and no output |
+| A job is refused before it starts, but can fail for space midway | The stronger one. A sort [reserves space for its losses](bugs/a-4-space-after-loss.md), and [keeps it](bugs/k14-second-loss.md). [An export](bugs/export-without-space.md) was the other case |
+| No mixed results, but exports and mount paths allow them | The manifest is atomic. [An export's marker](bugs/d-6-old-files-under-new-marker.md) covers only its own files, and [an import](bugs/d-8-mixed-input.md) takes one whole attempt. The rest is below |
+| Jobs finish with slow machines, but one night did not | The stronger one: [K13](bugs/k13-stalled-connections.md), shown on up to 200 workers |
+| A replacement gets its full protection first, except for racks | The stronger one: [K2](bugs/k2-parity-inside-racks.md) |
+| Output survives two machines, or only one | The stronger one wherever the live workers and their space allow it: [K4](bugs/k4-reduced-protection.md). Otherwise the choice is between less protection and no output |
 | `expire --keep` keeps the newest, or also the last by name | The stronger one, which the code had. `openapi.yaml` is corrected |
 | Workers being down is exit code 3, but 1 for `import` | Wording. Both mean that nothing was published, and scripts already rely on the 1 |
 | Every connection is authenticated, but health checks are not | Wording. A load balancer has no token, and the answer has no data |
@@ -23,11 +23,11 @@ stated exceptions that allow a loss, a wrong result or a leak under default sett
 
 | Exception | State |
 | --- | --- |
-| Output behind slow uplinks survives no rack at first | [Fixed](bug-k2-parity-inside-racks.md) |
-| New output may survive only one loss | [Fixed](bug-k4-reduced-protection.md), as far as the live workers allow |
-| A returning worker keeps old files | [Fixed](bug-k6-dropped-export-cleanups.md), also for [replaced replicas](bug-k32-replaced-replica.md) |
-| A restarted worker forgets its bad blocks | [Fixed](bug-k3-forgotten-bad-blocks.md) |
-| A restore omits later datasets and parity | [Parity is encoded again](bug-k5-restore-and-later-changes.md). That entry says why the datasets cannot be found |
+| Output behind slow uplinks survives no rack at first | [Fixed](bugs/k2-parity-inside-racks.md) |
+| New output may survive only one loss | [Fixed](bugs/k4-reduced-protection.md), as far as the live workers allow |
+| A returning worker keeps old files | [Fixed](bugs/k6-dropped-export-cleanups.md), also for [replaced replicas](bugs/k32-replaced-replica.md) |
+| A restarted worker forgets its bad blocks | [Fixed](bugs/k3-forgotten-bad-blocks.md) |
+| A restore omits later datasets and parity | [Parity is encoded again](bugs/k5-restore-and-later-changes.md). That entry says why the datasets cannot be found |
 | Imported files have no checksums | A plain `import` does not read its files. A checksum from its first read could not show earlier damage either. `import --parity`, which the nightly script uses, stores checksums |
 | A plain `import` has one copy | It registers the user's files, and stores nothing. Copying by default would need 46 TB that scripts of 0.4.1 have not planned for. `ls` shows `SURVIVES 0` |
 | An export has one copy, and stale files can be visible | Its directories lie on many machines. No rename spans them, and a machine that is cut off cannot be told to remove its part. The markers let a consumer detect both |

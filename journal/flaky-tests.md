@@ -230,8 +230,8 @@ The load average was 100 to 200.
 
 | Test | Cause | Fix |
 | --- | --- | --- |
-| `test_sorted_history_on_a_hung_disk_is_merged[--replicas=2]` | [A bug in the coordinator](bug-stale-order-of-slow-disks.md) | There |
-| `test_merged_output_is_kept` with parity | [The fault could hit most of the output](bug-k39-late-fault-in-a-merge-test.md) | There |
+| `test_sorted_history_on_a_hung_disk_is_merged[--replicas=2]` | [A bug in the coordinator](bugs/stale-order-of-slow-disks.md) | There |
+| `test_merged_output_is_kept` with parity | [The fault could hit most of the output](bugs/k39-late-fault-in-a-merge-test.md) | There |
 | `test_merge_on_nearly_full_disks_survives_a_loss[0.6]` failed with a delay of 1 s | It wrote its disks' rate to files that no worker reads, so the whole sort took about 1 s | The disks are throttled until the kill, so that the merge would take 12 s |
 | `test_worker_whose_runs_are_on_a_bad_disk_gives_up_only_its_range`, found by reading | The other workers' output could trigger the fault before the faulty worker's merge had begun | It waits for that worker's output |
 
