@@ -145,6 +145,7 @@ called the accumulator.
 
 ## Large clusters and measurements
 
+- [time-breakdown-0.5.0](time-breakdown-0.5.0.md): Where the time goes in the nights of 40 and 100 TB on 400 machines.
 - [last-seconds](last-seconds.md): Where the time beyond the disks' work goes on 400 machines.
 - [night-on-400-machines](night-on-400-machines.md): The pilot, the healthy night, and two ordinary nights that did not finish.
 - [saturated-uplinks](saturated-uplinks.md): That night on 200 local workers behind real queues, and why healthy links were blamed.
