@@ -9,7 +9,7 @@
 
 namespace pipesort::net {
 
-inline constexpr std::uint16_t kProtocolVersion = 5;
+inline constexpr std::uint16_t kProtocolVersion = 6;
 
 enum class Service : std::uint8_t { kChannel = 1, kRpc = 2, kExchange = 3, kProbe = 4 };
 
