@@ -18,7 +18,7 @@ from harness.waiting import wait_until
 MAX_CONNECTION_COUNT = 512
 MAX_HANDSHAKE_COUNT = 256
 GREETING_SIZE = 56
-GREETING = b"PSRT\x05".ljust(GREETING_SIZE, b"\0")
+GREETING = b"PSRT\x06".ljust(GREETING_SIZE, b"\0")
 
 
 def raise_descriptor_limit():
