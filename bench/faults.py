@@ -119,12 +119,18 @@ class FaultInjector:
         # Unlike SIGKILL, this closes no connection, so detection takes the whole failure timeout.
         self.cluster.send_signal("worker", worker - self.first_worker_index, signal.SIGSTOP)
 
+    def resume_worker(self, worker: int) -> None:
+        self.cluster.send_signal("worker", worker - self.first_worker_index, signal.SIGCONT)
+
     def kill_worker(self, worker: int) -> None:
         self.cluster.kill("worker", worker - self.first_worker_index)
 
+    def start_workers(self) -> None:
+        self.cluster.start()
+
     def restart_worker(self, worker: int) -> None:
         self.kill_worker(worker)
-        self.cluster.start()
+        self.start_workers()
 
     def kill_leader(self) -> None:
         if self.cluster.list_processes("coordinator"):
@@ -143,8 +149,10 @@ class FaultKind:
 ONE_WORKER: dict[str, float] = {"worker": 1}
 ONE_DISK: dict[str, float] = {"worker": 1, "disk": 0}
 FAULT_KINDS = {
-    "destroy": FaultKind("a worker stops responding permanently", FaultInjector.destroy_worker, ONE_WORKER),
+    "destroy": FaultKind("a worker stops responding", FaultInjector.destroy_worker, ONE_WORKER),
+    "resume": FaultKind("a worker responds again after `destroy`", FaultInjector.resume_worker, ONE_WORKER),
     "kill": FaultKind("a worker is killed", FaultInjector.kill_worker, ONE_WORKER),
+    "start": FaultKind("all killed processes are started again", FaultInjector.start_workers, {}),
     "restart": FaultKind("a worker is killed and started again", FaultInjector.restart_worker, ONE_WORKER),
     "failover": FaultKind("the leading coordinator is killed", FaultInjector.kill_leader, {}),
     "slow-disk": FaultKind("a disk becomes slower", FaultInjector.slow_disk, {**ONE_DISK, "factor": 3.0}),
