@@ -549,6 +549,7 @@ components:
         name: {type: string}
         dataset_id: {$ref: "#/components/schemas/Id"}
         record_size: {type: integer, minimum: 0}
+        schema: {$ref: "#/components/schemas/Schema"}
         record_count: {type: integer, format: int64, minimum: 0}
         checksum: {type: string, description: "valsort's hex. Empty if unknown."}
         key: {type: array, items: {$ref: "#/components/schemas/KeyField"}}
@@ -671,6 +672,7 @@ components:
         name: {type: string}
         record_count: {type: integer, format: int64, minimum: 0}
         record_size: {type: integer, minimum: 0}
+        schema: {$ref: "#/components/schemas/Schema"}
         distribution: {type: string}
         seed: {type: integer, format: int64, minimum: 0}
         replica_count: {type: integer, minimum: 0}
@@ -685,6 +687,7 @@ components:
       properties:
         name: {type: string}
         record_size: {type: integer, minimum: 0}
+        schema: {$ref: "#/components/schemas/Schema"}
         replica_count: {type: integer, minimum: 0}
         replace: {type: boolean}
         parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
@@ -700,6 +703,7 @@ components:
         glob: {type: string}
         globs: {type: array, maxItems: 1000, items: {type: string}, description: "Instead of glob: several patterns, in input order."}
         record_size: {type: integer, minimum: 0}
+        schema: {$ref: "#/components/schemas/Schema"}
         replica_count: {type: integer, minimum: 0}
         replace: {type: boolean}
         expected_record_count: {type: integer, format: int64, minimum: 0}
@@ -846,6 +850,7 @@ components:
         dataset_id: {$ref: "#/components/schemas/Id", description: "Random. Identifies immutable content."}
         placement_version: {type: integer, format: int64, minimum: 0, description: "Incremented when replicas move."}
         record_size: {type: integer, minimum: 0}
+        schema: {$ref: "#/components/schemas/Schema"}
         tally: {$ref: "#/components/schemas/Tally"}
         has_checksum: {type: boolean, description: "False for imported data, which is registered without being read."}
         key:
@@ -911,6 +916,25 @@ components:
         descending: {type: boolean}
         blanks_first: {type: boolean, description: "A packed, zoned or decimal field of only blanks or zero bytes precedes all numbers."}
         type: {type: string, enum: [bytes, uint_be, uint_le, int_be, int_le, float_be, float_le, packed, zoned, decimal, ebcdic]}
+        name: {type: string, description: "A field of the schema. In a request, it can replace offset, length and type."}
+    Schema:
+      description: "The names and types of a record's fields. In a request, its record_size is the default of the request."
+      type: object
+      additionalProperties: false
+      properties:
+        record_size: {type: integer, minimum: 0}
+        encoding: {type: string, description: "Of the fields of type text, such as cp037. Empty for UTF-8."}
+        fields: {type: array, items: {$ref: "#/components/schemas/SchemaField"}}
+    SchemaField:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        offset: {type: integer, minimum: 0}
+        length: {type: integer, minimum: 0}
+        type: {type: string, enum: [bytes, uint_be, uint_le, int_be, int_le, float_be, float_le, packed, zoned, decimal, ebcdic, text, zoned_leading]}
+        scale: {type: integer, description: "The number of digits behind the implied decimal point."}
+        overlay: {type: boolean, description: "Another view of bytes that other fields describe. It is not a default column."}
     UniqueMode:
       description: "Which of the records with one key a sort keeps, in input order."
       type: string
