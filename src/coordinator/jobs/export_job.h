@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "coordinator/core/export_ledger.h"
+#include "coordinator/core/cluster_state.h"
 #include "coordinator/core/job.h"
 
 namespace pipesort::coordinator {
@@ -13,5 +13,17 @@ std::unique_ptr<Job> create_export_job(const pb::ExportRequest& request, const s
                                        JobContext& context, ExportLedger& ledger);
 
 std::unique_ptr<Job> create_unexport_job(const pb::UnexportRequest& request, JobContext& context, ExportLedger& ledger);
+
+// `record` is that of the job, and must outlive it.
+inline std::unique_ptr<Job> create_export_job(JobContext& context, ClusterState& cluster, const pb::JobRecord& record) {
+  const pb::JobRequest& request = record.status().request();
+  return create_export_job(request.export_(), request.retry_failed() ? context.get_requested_job_id() : "", context,
+                           cluster.exports);
+}
+
+inline std::unique_ptr<Job> create_unexport_job(JobContext& context, ClusterState& cluster,
+                                                const pb::JobRecord& record) {
+  return create_unexport_job(record.status().request().unexport(), context, cluster.exports);
+}
 
 }  // namespace pipesort::coordinator
