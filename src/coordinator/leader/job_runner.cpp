@@ -166,10 +166,8 @@ void JobRunner::update_names(const NameWriters& earlier_writers) {
 std::unique_ptr<Job> JobRunner::make_job(pb::SortProgress progress) {
   refuse_contained_job(cluster_.datasets, record_);
   if (get_request().has_sort()) return std::make_unique<SortJob>(get_request().sort(), *this, std::move(progress));
-  if (get_request().has_export_()) {
-    return create_export_job(get_request().export_(), record_.base_job_id(), *this, cluster_.exports);
-  }
-  if (get_request().has_unexport()) return create_unexport_job(get_request().unexport(), *this, cluster_.exports);
+  if (get_request().has_export_()) return create_export_job(*this, cluster_, record_);
+  if (get_request().has_unexport()) return create_unexport_job(*this, cluster_, record_);
   if (get_request().has_put()) return create_put_job(get_request().put(), *this, is_resumed_put_);
   return create_job(get_request(), *this);
 }

@@ -9,13 +9,11 @@
 #include "io/small_file.h"
 #include "net/rpc/channel.h"
 #include "record/input_validation.h"
-#include "storage/files/export_file_name.h"
 #include "storage/files/file_store.h"
 #include "util/concurrency/parallel.h"
 #include "util/concurrency/wait.h"
 #include "worker/heap_allowance.h"
-#include "worker/tasks/export_identity.h"
-#include "worker/tasks/export_marker.h"
+#include "worker/tasks/export_recognizer.h"
 #include "worker/tasks/root_disks.h"
 #include "worker/tasks/root_paths.h"
 #include "worker/tasks/task_run.h"
@@ -29,47 +27,6 @@ constexpr std::size_t kMaxListingBytes = net::kMaxChannelMessageSize * 3 / 4;
 constexpr std::size_t kListingCopyCount = 3;
 // Inspecting a file takes a seek, so all disks work at once.
 constexpr std::size_t kThreadsPerDisk = 2;
-
-// Recognizes the files of exports. It reads a marker once for consecutive files of a directory.
-class ExportRecognizer {
- public:
-  // Sets the IDs of the file's export, if the _SUCCESS beside it lists it.
-  void set_export_ids(pb::ListedFile& listed) {
-    const std::filesystem::path path = listed.file().path();
-    if (!storage::is_export_file_name(path.filename().native())) return;
-    if (std::exchange(directory_, path.parent_path()) != path.parent_path()) {
-      marker_ = find_current_marker(directory_);
-      // The file may have been reached through a symbolic link, or a replacement may have begun since the walk.
-      if (marker_ && !marker_->is_complete()) {
-        throw InvalidInputError("input file {:?} is unfinished: its directory has {}", path.string(), marker_->name);
-      }
-      if (marker_) record_marker(*marker_);
-      is_copy_ = marker_ && is_proven_copy(directory_, marker_->content);
-    }
-    if (!marker_ || !marker_->owns_file(path.filename())) return;
-    listed.set_export_id(get_export_id(marker_->content));
-    listed.set_export_part_id(get_export_part_id(marker_->content));
-    listed.set_is_export_copy(is_copy_);
-  }
-
-  const pb::DatasetTaskResult& get_result() const { return result_; }
-
- private:
-  void record_marker(const CurrentMarker& marker) {
-    const pb::ExportMarker& content = marker.content;
-    (*result_.mutable_export_file_counts())[get_export_id(content)] = content.file_count();
-    (*result_.mutable_export_byte_counts())[get_export_id(content)] = content.record_count() * content.record_size();
-    for (const std::string& name : content.file_names()) {
-      if (!marker.owns_file(name) || io::is_present(directory_ / name)) continue;
-      (*result_.mutable_missing_export_files())[get_export_part_id(content)] = name;
-    }
-  }
-
-  std::filesystem::path directory_;
-  std::optional<CurrentMarker> marker_;
-  bool is_copy_ = false;
-  pb::DatasetTaskResult result_;
-};
 
 // A disk counts as usable for some seconds after it has been unmounted.
 bool is_disk_present(const io::Disk& disk, const storage::RootCalls& calls) {
