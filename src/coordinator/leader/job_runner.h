@@ -109,6 +109,7 @@ class JobRunner final : public ResumableJobContext {
   bool try_wait_for_input() override;
   const CoordinatorOptions& get_options() const override { return term_.options; }
   double get_seconds() const override { return term_.get_seconds(); }
+  double get_elapsed_seconds() const override;
   std::uint64_t generate_id() override { return term_.environment.generate_id(); }
   const WorkerMap& get_workers() const override { return cluster_.membership.get_workers(); }
   void mark_worker_slow(const std::string& worker, const pb::Slowness& slowness) override {
@@ -181,7 +182,6 @@ class JobRunner final : public ResumableJobContext {
   void record_slowdowns();
   void extrapolate_remaining_time(pb::JobStatus& status) const;
   bool is_stalled() const;
-  double get_elapsed_seconds() const;
   void add_phase_time(pb::JobStatus& status) const;
   // Releases the tasks after the commit, before any DatasetCommand staged later, and deletes a sort's progress.
   void stage_attempt_end();
