@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "coordinator/store/job_history.h"
+#include "coordinator/store/restored_exports.h"
 #include "net/security/client_identity.h"
 
 namespace pipesort::coordinator {
@@ -27,16 +28,7 @@ catalog::CatalogEntries renew_catalog(catalog::CatalogEntries entries, std::uint
       revocation.set_created_unix_ms(std::max(unix_ms, client.revoked_unix_ms() + 1));
   }
   entries[make_catalog_key(kClientPrefix, revocation.name())] = revocation.SerializeAsString();
-  if (const auto entry = entries.find(kExportLedgerKey); entry != entries.end()) {
-    auto ledger = parse_catalog_entry<pb::ExportLedgerRecord>(*entry);
-    auto& cleanups = *ledger.mutable_cleanups();
-    const auto may_be_outdated = [&](const pb::ExportCleanup& cleanup) {
-      return !cleanup.has_job_ended() || cleanup.has_ended_before_registration() ||
-             cleanup.leader_revision() >= min_outdated_revision;
-    };
-    cleanups.erase(std::remove_if(cleanups.begin(), cleanups.end(), may_be_outdated), cleanups.end());
-    entry->second = ledger.SerializeAsString();
-  }
+  renew_export_records(entries, min_outdated_revision);
   for (const pb::Tombstone& tombstone : take_catalog_entries<pb::Tombstone>(entries, kTombstonePrefix)) {
     if (tombstone.leader_revision() >= min_outdated_revision) continue;
     entries[make_catalog_key(kTombstonePrefix, tombstone.command().dataset_id())] = tombstone.SerializeAsString();
@@ -69,11 +61,7 @@ void clear_leader_revisions(catalog::CatalogEntries& entries) {
     tombstone.clear_leader_revision();
     entries[make_catalog_key(kTombstonePrefix, tombstone.command().dataset_id())] = tombstone.SerializeAsString();
   }
-  if (const auto entry = entries.find(kExportLedgerKey); entry != entries.end()) {
-    auto ledger = parse_catalog_entry<pb::ExportLedgerRecord>(*entry);
-    for (pb::ExportCleanup& cleanup : *ledger.mutable_cleanups()) cleanup.clear_leader_revision();
-    entry->second = ledger.SerializeAsString();
-  }
+  clear_export_revisions(entries);
 }
 
 }  // namespace
