@@ -9,7 +9,8 @@ set(directories
   storage/files storage storage/parity storage/partition plan/ranges plan/load plan catalog
   worker worker/round worker/tasks worker/daemon
   coordinator/store coordinator/health coordinator/core coordinator/tasks coordinator/protection coordinator/jobs
-  coordinator/sort coordinator/sort/forecast coordinator/sort/control coordinator/leader coordinator/server
+  coordinator/sort coordinator/sort/forecast coordinator/sort/breakdown
+  coordinator/sort/control coordinator/leader coordinator/server
   client client/mount cli cli/local_cluster cli/commands)
 
 # The C functions that take a path or need a file. Sockets and event descriptors may use read() and write().

@@ -1,5 +1,6 @@
 #include "worker/round/scanner.h"
 
+#include "util/concurrency/blocked_time.h"
 #include "util/concurrency/thread_group.h"
 #include "util/crc32.h"
 #include "util/random_id.h"
@@ -55,6 +56,7 @@ void Scanner::partition_chunks(PartitionLane& lane, const std::stop_token& stop)
   while (true) {
     Stopwatch stopwatch;
     std::optional<sort::KeyRangeMessages> new_ranges;
+    std::optional<ScopedBlock> block(std::in_place, Blocker::kChunks);
     const LoadedChunk chunk = round_.state.wait_and_modify(
         stop, [&](const RoundState& state) { return state.machine.is_scanning() && loader_.has_sendable_chunk(state); },
         [&](const RoundState& state) {
@@ -63,6 +65,7 @@ void Scanner::partition_chunks(PartitionLane& lane, const std::stop_token& stop)
           if (std::exchange(table_steps, steps) != steps) new_ranges = state.machine.get_target_ranges(taken.read);
           return taken;
         });
+    block.reset();
     chunk_wait_seconds_ += stopwatch.restart();
     if (new_ranges) table.emplace(round_.format, *new_ranges);
     ChunkOutcome outcome;
@@ -117,12 +120,14 @@ void Scanner::send_markers(std::span<PartitionLane> lanes, const std::stop_token
     marker = round_.state.modify([](RoundState& state) { return state.machine.get_sender().take_marker(); });
     for (PartitionLane& lane : lanes) lane.partitioner->flush();
     exchange_.send_marker(marker);
+    round_.context.notify();
   }
   end_scan();
 }
 
 Buffer Scanner::acquire_page(const std::stop_token& stop) {
   if (Buffer page = page_pool_->try_acquire()) return page;
+  const ScopedBlock block(Blocker::kGrants);
   const Stopwatch stopwatch;
   Buffer page = page_pool_->acquire(stop);
   page_wait_seconds_ += stopwatch.get_seconds();

@@ -215,6 +215,7 @@ void SendMachine::fill_progress(pb::RoundProgress& progress) const {
     backlog.set_second_read_bytes(queue_.get_queued_bytes(index) - backlog.first_read_bytes());
     backlog.set_bytes_per_second(static_cast<float>(policy_.get_disk_rate(index)));
   }
+  progress.set_is_scan_complete(marker_ > 0);
   progress.set_needs_parity_groups(needs_parity_groups());
 }
 
