@@ -11,8 +11,7 @@ Scanner::Scanner(Round& round, exchange::Exchange& exchange, const std::stop_tok
     : round_(round),
       exchange_(exchange),
       loader_(round, stop),
-      page_pool_(std::make_shared<BufferPool>(round.context.storage.arena, round.settings.page_bytes,
-                                              round.settings.send_page_count, stop)) {}
+      page_pool_(exchange.create_send_pool(round.settings.send_page_count, stop)) {}
 
 void Scanner::run(const std::stop_token& stop) {
   const std::stop_callback forward_stop(stop, [this] { end_scan(); });
