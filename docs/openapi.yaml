@@ -658,6 +658,7 @@ components:
         output: {type: string}
         key: {type: array, items: {$ref: "#/components/schemas/KeyField"}, description: "Default: the key of the sorted inputs, or without any, offset 0 and length 10."}
         group_prefix: {type: integer, minimum: 0, description: "Unless zero, records whose first group_prefix key fields are equal lie in one partition. Default: that of the sorted inputs."}
+        schema: {$ref: "#/components/schemas/Schema", description: "Default: that of the inputs."}
         partition_like: {type: string, description: "The output gets the partition bounds and the workers of this dataset."}
         unique: {$ref: "#/components/schemas/UniqueMode"}
         replica_count: {type: integer, minimum: 0, description: "Default: parity from five failure domains on, otherwise 2; the input's count if that is safer."}
@@ -918,7 +919,7 @@ components:
         type: {type: string, enum: [bytes, uint_be, uint_le, int_be, int_le, float_be, float_le, packed, zoned, decimal, ebcdic]}
         name: {type: string, description: "A field of the schema. In a request, it can replace offset, length and type."}
     Schema:
-      description: "The names and types of a record's fields. In a request, its record_size is the default of the request."
+      description: "The names and types of a record's fields. Its record_size must be that of the records."
       type: object
       additionalProperties: false
       properties:
