@@ -144,7 +144,7 @@ TEST_F(ParserTest, FramesAboveTheLimitsAreRejected) {
 
 TEST_F(ParserTest, HandshakeNamesAnotherVersionOrProtocol) {
   EXPECT_EQ(run_handshake(net::Role::kClient, serialize_greeting({.protocol_version = 9})),
-            "the peer has protocol_version=9, expected 5");
+            "the peer has protocol_version=9, expected 6");
   EXPECT_EQ(run_handshake(net::Role::kServer, std::string(100, 'x')), "the peer is not a pipesort transport");
 }
 
