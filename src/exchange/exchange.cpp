@@ -72,6 +72,7 @@ Exchange::Exchange(net::Transport& transport, const std::shared_ptr<MemoryArena>
     return pool;
   };
   std::shared_ptr<BufferPool> receive_pool = create_pool(options.receive_page_count);
+  receive_pool_ = receive_pool;
   std::shared_ptr<BufferPool> relay_pool =
       options.relay ? create_pool(options.relay->receive_page_count + options.relay->held_page_count) : nullptr;
   ExchangeRouter& router = accept_exchange_connections(transport);
@@ -96,6 +97,10 @@ void Exchange::post_update(Function function) {
     function();
     hops_->update();
   });
+}
+
+std::shared_ptr<BufferPool> Exchange::create_send_pool(std::size_t page_count, const std::stop_token& stop) const {
+  return std::shared_ptr(receive_pool_)->create_sibling(page_count, stop);
 }
 
 void Exchange::send(std::uint32_t member_index, Buffer page) {

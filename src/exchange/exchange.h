@@ -14,7 +14,7 @@
 #include "exchange/page_batcher.h"
 #include "exchange/relay_topology.h"
 #include "net/transport/transport.h"
-#include "util/concurrency/memory_arena.h"
+#include "util/concurrency/buffer_pool.h"
 #include "util/numeric.h"
 
 namespace pipesort::net {
@@ -86,8 +86,12 @@ class Exchange {
   // Drops the queued pages. No other call may be in progress.
   ~Exchange();
 
+  // Returns a pool for the pages of send(). Those for this member reach receive() without a copy. Its memory returns to
+  // the arena together with the receive pages. Waits until the arena has room. Call it before send_marker() and close().
+  std::shared_ptr<BufferPool> create_send_pool(std::size_t page_count, const std::stop_token& stop = {}) const;
+
   // Queues the first size() bytes of `page`, and releases it once they are written to the socket. Does not block.
-  // A page for this member is copied into a receive page in turn with the other senders, so the receiver never holds
+  // A page for this member is exchanged for a receive page in turn with the other senders, so the receiver never holds
   // the caller's pages. Throws InvalidInputError unless 0 < size() <= page_size.
   void send(std::uint32_t member_index, Buffer page);
 
@@ -135,6 +139,7 @@ class Exchange {
   std::vector<std::uint32_t> peer_indexes_;
   // Released receive pages, which may outlive this object, request an update through it.
   const std::shared_ptr<net::LoopTrigger> update_trigger_;
+  std::weak_ptr<BufferPool> receive_pool_;
   std::optional<PageBatcher> batcher_;
   ExchangeMailbox mailbox_;
   // For event loop handlers only. Null once closed.

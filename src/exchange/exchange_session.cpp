@@ -223,11 +223,14 @@ void ExchangeSession::send_frame(std::uint32_t index, std::vector<ExchangePage> 
   }
   if (receiver_.apply_header(index, header)) request_header(index);
   store_page_targets(index, header);
-  std::vector<Buffer> copies = receiver_.try_start_frame(index, {header.page_sizes().data(), pages.size()});
+  std::vector<Buffer> received = receiver_.try_start_frame(index, {header.page_sizes().data(), pages.size()});
   for (std::size_t page_index = 0; page_index < pages.size(); ++page_index) {
-    std::ranges::copy(pages[page_index].buffer.get_bytes(), copies[page_index].data());
+    Buffer& page = pages[page_index].buffer;
+    if (!BufferPool::try_swap_memory(page, received[page_index])) {
+      std::ranges::copy(page.get_bytes(), received[page_index].data());
+    }
   }
-  accept_pages(index, std::move(copies));
+  accept_pages(index, std::move(received));
 }
 
 void ExchangeSession::store_page_targets(std::uint32_t index, const pb::ExchangeHeader& header) {

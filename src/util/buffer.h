@@ -48,6 +48,9 @@ class Buffer {
   }
 
  private:
+  // For try_swap_memory().
+  friend class BufferPool;
+
   std::shared_ptr<BufferOwner> owner_;
   MutableBytes memory_;
   std::size_t size_ = 0;

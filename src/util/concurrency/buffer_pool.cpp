@@ -14,6 +14,22 @@ BufferPool::BufferPool(std::shared_ptr<MemoryArena> arena, std::size_t buffer_si
   grow(buffer_count, stop);
 }
 
+std::shared_ptr<BufferPool> BufferPool::create_sibling(std::size_t buffer_count, const std::stop_token& stop) const {
+  auto sibling = std::make_shared<BufferPool>(arena_, buffer_size_, /*buffer_count=*/0);
+  sibling->slabs_ = slabs_;
+  sibling->grow(buffer_count, stop);
+  return sibling;
+}
+
+bool BufferPool::try_swap_memory(Buffer& first, Buffer& second) {
+  const auto* const first_pool = dynamic_cast<const BufferPool*>(first.owner_.get());
+  const auto* const second_pool = dynamic_cast<const BufferPool*>(second.owner_.get());
+  if (first_pool == nullptr || second_pool == nullptr || first_pool->slabs_ != second_pool->slabs_) return false;
+  std::swap(first.memory_, second.memory_);
+  std::swap(first.size_, second.size_);
+  return true;
+}
+
 void BufferPool::grow(std::size_t buffer_count, const std::stop_token& stop) {
   std::vector<Buffer> slabs = arena_->allocate_multiple(buffer_size_, buffer_count, stop);
   std::vector<std::byte*> addresses;
@@ -22,7 +38,8 @@ void BufferPool::grow(std::size_t buffer_count, const std::stop_token& stop) {
       addresses.push_back(slab.data() + offset);
   }
   const MutexLock lock(mutex_);
-  std::ranges::move(slabs, std::back_inserter(slabs_));
+  const MutexLock slabs_lock(slabs_->mutex);
+  std::ranges::move(slabs, std::back_inserter(slabs_->buffers));
   buffer_count_ += buffer_count;
   free_addresses_.reserve(buffer_count_);
   free_addresses_.insert(free_addresses_.begin(), addresses.rbegin(), addresses.rend());
@@ -67,7 +84,8 @@ void BufferPool::release(MutableBytes memory) noexcept {
   {
     const MutexLock lock(mutex_);
     if (MemoryQuarantine::is_quarantined(memory)) {
-      memory = slabs_.emplace_back(replace_quarantined_memory(memory)).get_bytes();
+      const MutexLock slabs_lock(slabs_->mutex);
+      memory = slabs_->buffers.emplace_back(replace_quarantined_memory(memory)).get_bytes();
     }
     free_addresses_.push_back(memory.data());
     released_.notify_all();

@@ -16,6 +16,14 @@ class BufferPool final : public BufferOwner, public std::enable_shared_from_this
   BufferPool(std::shared_ptr<MemoryArena> arena, std::size_t buffer_size, std::size_t buffer_count,
              const std::stop_token& stop = {});
 
+  // Returns another pool with buffers of the same size, for try_swap_memory(). The memory of both returns to the arena
+  // together. Waits until the arena has room.
+  std::shared_ptr<BufferPool> create_sibling(std::size_t buffer_count, const std::stop_token& stop = {}) const;
+
+  // Swaps the memory and the sizes of two buffers, if they are from one pool or from siblings. Each still returns to
+  // its own pool, so contents pass between the pools without a copy, and neither pool lacks a buffer meanwhile.
+  static bool try_swap_memory(Buffer& first, Buffer& second);
+
   // Adds `buffer_count` buffers, waiting until the arena has room.
   void grow(std::size_t buffer_count, const std::stop_token& stop = {});
 
@@ -36,15 +44,21 @@ class BufferPool final : public BufferOwner, public std::enable_shared_from_this
   std::size_t get_free_count() const;
 
  private:
+  struct Slabs {
+    Mutex mutex;
+    std::vector<Buffer> buffers GUARDED_BY(mutex);
+  };
+
   Buffer take_free_buffer() REQUIRES(mutex_);
   void release(MutableBytes memory) noexcept override;
 
   const std::shared_ptr<MemoryArena> arena_;
   const std::size_t buffer_size_;
+  // Shared with the siblings.
+  std::shared_ptr<Slabs> slabs_ = std::make_shared<Slabs>();
   std::function<void()> release_callback_;
   mutable Mutex mutex_;
   std::condition_variable_any released_;
-  std::vector<Buffer> slabs_ GUARDED_BY(mutex_);
   std::size_t buffer_count_ GUARDED_BY(mutex_) = 0;
   // Used as a stack, so that a lightly loaded stage touches few pages.
   std::vector<std::byte*> free_addresses_ GUARDED_BY(mutex_);

@@ -43,6 +43,31 @@ TEST_F(ExchangeTest, SingleMemberSendsToItself) {
   check_all_to_all(/*page_count=*/100);
 }
 
+TEST_F(ExchangeTest, OwnPagesArriveWithoutACopyAndDoNotDrainTheSendPool) {
+  add_members(1);
+  start_round();
+  std::shared_ptr<BufferPool> pool = exchanges[0]->create_send_pool(/*page_count=*/1);
+  std::vector<const std::byte*> expected_addresses;
+  for (std::size_t index = 0; index < options.receive_page_count; ++index) {
+    Buffer page = pool->acquire();
+    page.resize(index + 1);
+    expected_addresses.push_back(page.data());
+    exchanges[0]->send(0, std::move(page));
+  }
+  pool.reset();
+  finish_sending();
+  std::vector<Buffer> pages = exchanges[0]->receive(options.receive_page_count, {});
+  ASSERT_EQ(pages.size(), expected_addresses.size());
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    EXPECT_EQ(pages[index].data(), expected_addresses[index]);
+    EXPECT_EQ(pages[index].size(), index + 1);
+  }
+  // The first page lies in the memory of the destroyed pool.
+  EXPECT_EQ(arena->get_capacity() - arena->get_free_bytes(), (options.receive_page_count + 1) * kPageSize);
+  pages.clear();
+  EXPECT_TRUE(net::poll_until([&] { return arena->get_free_bytes() == arena->get_capacity(); }));
+}
+
 TEST_F(ExchangeTest, CarriesPagesLargerThanTheGrantWindow) {
   add_members(2);
   options.page_size = kMiB + 6;
