@@ -9,6 +9,8 @@ namespace pipesort::coordinator {
 class ResumableJobContext : public JobContext {
  public:
   virtual const Membership& get_membership() const = 0;
+  // Since the job's submission.
+  virtual double get_elapsed_seconds() const = 0;
   // Sets WorkerInfo::slowness, which outlasts the job.
   virtual void mark_worker_slow(const std::string& worker, const pb::Slowness& slowness) = 0;
 
