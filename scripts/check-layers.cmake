@@ -4,12 +4,12 @@ cmake_minimum_required(VERSION 3.25)
 
 set(directories
   util util/concurrency io io/disk record record/schema record/query
-  sort/partition sort/runs sort/merge sort/file
+  sort/partition sort/runs sort/buckets sort/merge sort/file
   net/security net/transport net/rpc exchange
-  storage/files storage storage/parity storage/partition plan/ranges plan/load plan catalog
+  storage/files storage storage/parity storage/partition plan/ranges plan/load plan/groups plan catalog
   worker worker/round worker/tasks worker/daemon
   coordinator/store coordinator/health coordinator/core coordinator/tasks coordinator/protection coordinator/jobs
-  coordinator/sort coordinator/sort/forecast coordinator/sort/breakdown
+  coordinator/sort coordinator/sort/groups coordinator/sort/forecast coordinator/sort/breakdown
   coordinator/sort/control coordinator/leader coordinator/server
   client client/mount cli cli/local_cluster cli/commands)
 
