@@ -279,6 +279,7 @@ pb::JobList Coordinator::list_jobs() const {
     status.clear_events();
     status.clear_utilization();
     status.clear_slowdowns();
+    status.clear_breakdown();
     *list.add_jobs() = std::move(status);
   }
   return list;

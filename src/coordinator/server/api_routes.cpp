@@ -116,6 +116,7 @@ class JobWaiter {
     if (query.is_summary && (status.state() == pb::JobStatus::queued || status.state() == pb::JobStatus::running)) {
       status.clear_nodes();
       status.clear_utilization();
+      status.clear_breakdown();
     }
     return {format_json(status)};
   }

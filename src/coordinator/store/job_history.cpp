@@ -17,6 +17,7 @@ pb::JobStatus extract_detail(pb::JobStatus& status) {
   detail.mutable_utilization()->Swap(status.mutable_utilization());
   detail.mutable_events()->Swap(status.mutable_events());
   detail.mutable_slowdowns()->Swap(status.mutable_slowdowns());
+  detail.set_allocated_breakdown(status.release_breakdown());
   if (status.has_skipped()) detail.mutable_skipped()->mutable_paths()->Swap(status.mutable_skipped()->mutable_paths());
   if (status.request().has_put()) {
     detail.mutable_request()->mutable_put()->mutable_source_paths()->Swap(

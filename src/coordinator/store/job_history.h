@@ -14,8 +14,8 @@ bool is_terminal_state(pb::JobStatus::State state);
 // deadline_at_risk keeps it, if it has a deadline.
 void fill_deadline_status(pb::JobStatus& status);
 
-// The most recently finished jobs. Their details (nodes, utilization, events, slowdowns and paths) can be large, and
-// are kept for fewer of them.
+// The most recently finished jobs. Their details (nodes, utilization, events, slowdowns, breakdown and paths) can be
+// large, and are kept for fewer of them.
 class JobHistory {
  public:
   explicit JobHistory(TermState& term) : term_(term) {}
