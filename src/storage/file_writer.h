@@ -17,8 +17,8 @@ class ReplicaSet;
 // append(), start_finish() and finish() belong to one thread at a time; the other methods are thread-safe.
 class FileWriter {
  public:
-  // Does not block. The record count of `file` is the expected one, for preallocation, or 0 if unknown.
-  // A `part` needs the exact count and remote targets, and finish() syncs the file only if its other parts have
+  // Does not block. The stored size of `file` is the expected one, for preallocation, or 0 if unknown.
+  // A `part` needs the exact size and remote targets, and finish() syncs the file only if its other parts have
   // arrived.
   FileWriter(const StorageContext& context, const DataFileInfo& file, const std::vector<ReplicaTarget>& targets,
              Redundancy redundancy = Redundancy::kNone, const pb::FilePart& part = {});
@@ -37,7 +37,7 @@ class FileWriter {
   void start_finish();
 
   // Waits until every replica is synced or has failed, and returns the file with the synced ones, at least one.
-  // Throws like append(), and CancelledError.
+  // Its record_count is that of a plain file. Throws like append(), and CancelledError.
   pb::DataFile finish(const std::stop_token& stop);
 
   // Fails the replicas on `worker` that are not yet synced.

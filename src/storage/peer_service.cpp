@@ -32,9 +32,7 @@ constexpr std::chrono::hours kIdleWriteTimeout{6};
 constexpr std::size_t kArenaBytesPerCachedByte = 128;
 constexpr std::size_t kThreadCountPerDisk = 2;
 
-std::size_t get_buffer_size(const pb::ReadFileRequest& request) {
-  return get_read_capacity(request.record_count() * request.record_size());
-}
+std::size_t get_buffer_size(const pb::ReadFileRequest& request) { return get_read_capacity(request.size()); }
 
 // Returns `call` if it is that of an upload or a download, and otherwise null.
 Call select_client_call(const Call& call, const pb::WorkClass& work_class) {
@@ -148,22 +146,23 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   void handle_read(const Call& call) {
     auto request = net::parse_message<pb::ReadFileRequest>(call->get_body());
     record::validate_record_size(request.record_size());
-    if (request.record_count() > kMaxTransferSize / request.record_size()) {
-      throw InvalidInputError("record_count={} of record_size={} exceeds the limit of {} bytes", request.record_count(),
-                              request.record_size(), kMaxTransferSize);
+    if (request.size() > kMaxTransferSize) {
+      throw InvalidInputError("size={} exceeds the limit of {} bytes", request.size(), kMaxTransferSize);
     }
-    if (request.file_record_count() > std::uint64_t{std::numeric_limits<std::int64_t>::max()} / request.record_size()) {
-      throw InvalidInputError("file_record_count={} of record_size={} exceeds the largest file size",
-                              request.file_record_count(), request.record_size());
+    if (request.file_size() > std::uint64_t{std::numeric_limits<std::int64_t>::max()}) {
+      throw InvalidInputError("file_size={} exceeds the largest file size", request.file_size());
     }
-    read_permissions_.admit_read(call->get_client(), request);
+    pb::ReadFileRequest audited_request = request;
+    audited_request.set_record_size(1);
+    audited_request.set_record_count(request.size());
+    read_permissions_.admit_read(call->get_client(), audited_request);
     // Validates the index.
     store_.get_directory(request.replica().disk_index());
     if (!call->get_client().is_administrator()) {
       request.clear_work_class();
       request.clear_is_urgent();
     }
-    if (request.work_class().job_key() == 0 && request.record_count() * request.record_size() <= kMaxLookupSize) {
+    if (request.work_class().job_key() == 0 && request.size() <= kMaxLookupSize) {
       request.mutable_work_class()->set_kind(pb::WorkClass::lookup);
       return request_read_buffer(call, request, /*gate=*/nullptr);
     }
@@ -257,8 +256,9 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
         self->finish_read(call, request, read, stop);
       });
     };
-    readers_.get_reader(request).read(request.first_record(), request.record_count(), std::move(buffer),
-                                      request.is_urgent() ? ReadMode::kSubstitute : ReadMode::kVerified, on_complete);
+    readers_.get_reader(request).read_bytes({request.offset(), request.size()}, std::move(buffer),
+                                            request.is_urgent() ? ReadMode::kSubstitute : ReadMode::kVerified,
+                                            on_complete);
   }
 
   void finish_read(const Call& call, const pb::ReadFileRequest& request, PendingRead read,
@@ -270,9 +270,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       const auto buffer = std::make_shared<const Buffer>(std::move(block.buffer));
       call->reply(reply, slice_buffer(buffer, block.records));
       if (request.replica().has_imported()) return;
-      store_.get_read_observers().notify_observers({request.dataset_id(), request.file_id(),
-                                                    request.first_record() * request.record_size(), block.records,
-                                                    buffer});
+      store_.get_read_observers().notify_observers(
+          {request.dataset_id(), request.file_id(), request.offset(), block.records, buffer});
     } catch (const record::InvalidRecordError& error) {
       reply.set_invalid_record(error.what());
       call->reply(reply);

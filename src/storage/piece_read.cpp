@@ -12,14 +12,18 @@ namespace pipesort::storage {
 
 pb::ReadFileRequest make_read_request(const DataFileInfo& file, const pb::Replica& replica, std::uint64_t first_record,
                                       std::uint64_t record_count) {
+  return make_read_request(file, replica, {first_record * file.record_size, record_count * file.record_size});
+}
+
+pb::ReadFileRequest make_read_request(const DataFileInfo& file, const pb::Replica& replica, StoredRange range) {
   pb::ReadFileRequest request;
   request.set_dataset_id(file.dataset_id);
   request.set_file_id(file.file_id);
   request.set_record_size(file.record_size);
-  request.set_file_record_count(file.record_count);
+  request.set_file_size(file.get_stored_size());
   *request.mutable_replica() = replica;
-  request.set_first_record(first_record);
-  request.set_record_count(record_count);
+  request.set_offset(range.offset);
+  request.set_size(range.size);
   *request.mutable_work_class() = make_work_class_message();
   return request;
 }
@@ -31,7 +35,7 @@ PieceRead::PieceRead(const StorageContext& context, const std::string& address, 
                  .method_id = kReadFileMethodId,
                  .body = request.SerializeAsString(),
                  .response_buffer = std::move(buffer)},
-                request.record_count() * request.record_size()) {}
+                request.size()) {}
 
 PieceRead::PieceRead(const StorageContext& context, net::RpcRequest request, std::size_t size)
     : address_(request.address), expected_size_(size) {

@@ -9,6 +9,8 @@
 
 namespace pipesort::storage {
 
+pb::ReadFileRequest make_read_request(const DataFileInfo& file, const pb::Replica& replica, StoredRange range);
+// The same for records of a plain file.
 pb::ReadFileRequest make_read_request(const DataFileInfo& file, const pb::Replica& replica, std::uint64_t first_record,
                                       std::uint64_t record_count);
 
@@ -18,7 +20,7 @@ class RemoteReplicaError : public UnavailableError {
   using UnavailableError::UnavailableError;
 };
 
-// A pending read of consecutive records from a local or a remote replica. Destruction cancels it. Not thread-safe.
+// A pending read of consecutive bytes from a local or a remote replica. Destruction cancels it. Not thread-safe.
 class PieceRead {
  public:
   explicit PieceRead(PendingRead local_read) : local_read_(std::move(local_read)) {}
@@ -31,7 +33,7 @@ class PieceRead {
   PieceRead& operator=(const PieceRead&) = delete;
   ~PieceRead() { stop_source_.request_stop(); }
 
-  // Returns the buffer with the records at its start. Call it once. Throws BadReplicaError for a local replica,
+  // Returns the buffer with the bytes at its start. Call it once. Throws BadReplicaError for a local replica,
   // UnavailableError for a remote one, InvalidRecordError and CancelledError.
   Buffer wait(const std::stop_token& stop) { return remote_response_.valid() ? wait_remote(stop) : wait_local(stop); }
 

@@ -11,8 +11,8 @@ constexpr std::size_t kMaxEntryCount = 128;
 }  // namespace
 
 ReplicaReader ReaderCache::get_reader(pb::ReadFileRequest request) {
-  request.clear_first_record();
-  request.clear_record_count();
+  request.clear_offset();
+  request.clear_size();
   request.clear_work_class();
   request.clear_is_urgent();
   const std::string key = request.SerializeAsString();
@@ -27,8 +27,11 @@ ReplicaReader ReaderCache::get_reader(pb::ReadFileRequest request) {
     total_size_ -= entries_.back().size;
     entries_.pop_back();
   }
-  const DataFileInfo file{request.dataset_id(), request.file_id(), request.record_size(), request.file_record_count()};
-  const std::size_t size = file.record_count * file.record_size / kChecksumBlockSize * sizeof(std::uint32_t);
+  const DataFileInfo file{.dataset_id = request.dataset_id(),
+                          .file_id = request.file_id(),
+                          .record_size = request.record_size(),
+                          .stored_size = request.file_size()};
+  const std::size_t size = request.file_size() / kChecksumBlockSize * sizeof(std::uint32_t);
   total_size_ += size;
   entries_.push_front({key, ReplicaReader(store_, file, request.replica()), size});
   return entries_.front().reader;

@@ -44,7 +44,7 @@ struct ReplicaReader::Source : std::enable_shared_from_this<Source> {
     if (this->replica.has_imported()) root_calls = store.get_import_calls().get_queue(this->replica.imported().path());
   }
 
-  std::uint64_t get_size() const { return info.record_count * info.record_size; }
+  std::uint64_t get_size() const { return info.get_stored_size(); }
   ManagedDirectory& get_directory() const { return store.get_directory(replica.disk_index()); }
 
   std::optional<Clock::time_point> find_commit_time() const {
@@ -210,6 +210,7 @@ struct PendingRead::State {
   std::uint64_t read_offset = 0;
   std::size_t read_size = 0;
   MutableBytes records;
+  std::size_t element_size = 1;
   // Set before `future` is ready, and only if that has a bad sector.
   std::vector<pb::ByteRange> bad_ranges;
   io::DiskFuture future;
@@ -334,7 +335,7 @@ void PendingRead::visit_records(const std::function<void(Bytes records)>& visit)
     if (first_error) continue;
     const std::size_t verified_size =
         std::min<std::size_t>(block.data() + block.size() - remaining.data(), remaining.size());
-    const std::size_t size = round_down(verified_size, state.source->info.record_size);
+    const std::size_t size = round_down(verified_size, state.element_size);
     if (size > 0) visit(remaining.first(size));
     remaining = remaining.subspan(size);
   }
@@ -346,20 +347,40 @@ ReplicaReader::ReplicaReader(FileStore& store, const DataFileInfo& file, pb::Rep
 
 bool ReplicaReader::is_outdated() const { return source_->is_outdated(); }
 
-PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record_count, Buffer buffer, ReadMode mode,
-                                Callback on_complete) const {
+PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record_count, Buffer buffer,
+                                ReadMode mode) const {
   const DataFileInfo& info = source_->info;
   if (record_count == 0 || first_record > info.record_count || record_count > info.record_count - first_record) {
     throw InvalidInputError("first_record={} and record_count={} do not lie in a file with record_count={}",
                             first_record, record_count, info.record_count);
   }
+  return start_read({first_record * info.record_size, record_count * info.record_size}, info.record_size,
+                    std::move(buffer), mode, /*on_complete=*/{});
+}
+
+PendingRead ReplicaReader::read_bytes(StoredRange range, Buffer buffer, ReadMode mode, Callback on_complete) const {
+  const std::uint64_t file_size = source_->get_size();
+  if (range.size == 0 || range.offset > file_size || range.size > file_size - range.offset) {
+    throw InvalidInputError("offset={} and size={} do not lie in a file with size={}", range.offset, range.size,
+                            file_size);
+  }
+  const std::size_t element_size = source_->replica.imported().has_lines() ? source_->info.record_size : 1;
+  if (range.offset % element_size != 0 || range.size % element_size != 0) {
+    throw InvalidInputError("offset={} and size={} are not whole lines of record_size={}", range.offset, range.size,
+                            element_size);
+  }
+  return start_read(range, element_size, std::move(buffer), mode, std::move(on_complete));
+}
+
+PendingRead ReplicaReader::start_read(StoredRange range, std::size_t element_size, Buffer buffer, ReadMode mode,
+                                      Callback on_complete) const {
   auto state = std::make_shared<PendingRead::State>();
   state->source = source_;
+  state->element_size = element_size;
   state->has_checksums = mode != ReadMode::kSample && !source_->replica.has_imported();
-  if (source_->replica.imported().has_lines())
-    state->lines = describe_lines(source_->replica.imported(), info.record_size);
-  const std::uint64_t start = source_->replica.imported().offset() + first_record * info.record_size;
-  const std::uint64_t end = start + record_count * info.record_size;
+  if (source_->replica.imported().has_lines()) state->lines = describe_lines(source_->replica.imported(), element_size);
+  const std::uint64_t start = source_->replica.imported().offset() + range.offset;
+  const std::uint64_t end = start + range.size;
   state->is_on_tmpfs = mode != ReadMode::kSample && source_->replica.imported().has_content_fingerprint();
   const bool needs_whole_blocks = state->has_checksums || state->is_on_tmpfs;
   // An imported file may end before its last line terminator.

@@ -64,7 +64,7 @@ class PendingRead {
   std::shared_ptr<State> state_;
 };
 
-// Reads record ranges of one replica on this worker. Construction does no I/O, and a descriptor is open only while
+// Reads ranges of one replica on this worker. Construction does no I/O, and a descriptor is open only while
 // reads are pending, so a task may hold a reader for each of thousands of files. Thread-safe.
 class ReplicaReader {
  public:
@@ -75,9 +75,14 @@ class ReplicaReader {
 
   // Does not block. Submits a read of records [first_record, first_record + record_count), which must not be empty.
   // `buffer` needs get_read_capacity() or get_sample_read_capacity(). All failures of the replica are reported by
-  // PendingRead::wait(). `on_complete`, if set, receives a second handle to the read when the disk has finished it.
+  // PendingRead::wait().
   PendingRead read(std::uint64_t first_record, std::uint64_t record_count, Buffer buffer,
-                   ReadMode mode = ReadMode::kVerified, Callback on_complete = {}) const;
+                   ReadMode mode = ReadMode::kVerified) const;
+
+  // The same for stored bytes, which then take the place of the records. They need not be whole records, except in an
+  // imported file of lines. `on_complete`, if set, receives a second handle to the read when the disk has finished it.
+  PendingRead read_bytes(StoredRange range, Buffer buffer, ReadMode mode = ReadMode::kVerified,
+                         Callback on_complete = {}) const;
 
   // Returns whether the managed file has been replaced or deleted since the construction. The reader may then have the
   // checksums of the earlier copy, and records no damage.
@@ -86,6 +91,10 @@ class ReplicaReader {
   struct Source;
 
  private:
+  // visit_records() of the result passes multiples of `element_size`.
+  PendingRead start_read(StoredRange range, std::size_t element_size, Buffer buffer, ReadMode mode,
+                         Callback on_complete) const;
+
   std::shared_ptr<Source> source_;
 };
 

@@ -23,7 +23,7 @@ ReplicaSet::ReplicaSet(const StorageContext& context, const DataFileInfo& file,
     write.set_file_id(file.file_id);
     write.set_disk_index(target.disk_index);
     write.set_signature(target.signature);
-    write.set_expected_size(file.record_count * file.record_size);
+    write.set_expected_size(file.get_stored_size());
     write.set_is_redundant(redundancy != Redundancy::kNone);
     *write.mutable_work_class() = make_work_class_message();
     members_.push_back({.target = target,

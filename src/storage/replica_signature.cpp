@@ -1,6 +1,7 @@
 #include "storage/replica_signature.h"
 
 #include "net/transport/message.h"
+#include "storage/files/manifest_layout.h"
 #include "storage/files/stored_files.h"
 #include "util/numeric.h"
 #include "util/random_id.h"
@@ -29,7 +30,7 @@ void sign_readable_replicas(const net::ClientIdentity& client, const pb::LeaseGr
   const pb::DatasetHeader& header = manifest.header();
   const std::string serialized_grant = grant.SerializeAsString();
   for (pb::DataFile* file : list_stored_files(manifest)) {
-    const std::uint64_t file_size = file->record_count() * header.record_size();
+    const std::uint64_t file_size = get_stored_size(*file, header.record_size());
     for (pb::Replica& replica : *file->mutable_replicas()) {
       replica.set_signature(serialized_grant +
                             client.sign_permission(format_read_permission(serialized_grant, header.dataset_id(),
@@ -51,9 +52,8 @@ void sign_writable_replicas(const net::ClientIdentity& client, pb::PutAllocation
 pb::LeaseGrant check_read_signature(const net::ClientIdentity& client, const pb::ReadFileRequest& request) {
   const std::string& signature = request.replica().signature();
   const std::string serialized_grant = signature.substr(0, subtract_saturating(signature.size(), kSignatureSize));
-  const std::string permission =
-      format_read_permission(serialized_grant, request.dataset_id(), request.file_id(),
-                             request.file_record_count() * request.record_size(), request.replica());
+  const std::string permission = format_read_permission(serialized_grant, request.dataset_id(), request.file_id(),
+                                                        request.file_size(), request.replica());
   if (client.has_permission(permission, signature.substr(serialized_grant.size()))) {
     return net::parse_message<pb::LeaseGrant>(serialized_grant);
   }

@@ -12,7 +12,7 @@ namespace pipesort::storage {
 void sign_readable_replicas(const net::ClientIdentity& client, const pb::LeaseGrant& grant, pb::Manifest& manifest);
 void sign_writable_replicas(const net::ClientIdentity& client, pb::PutAllocation& allocation);
 
-// Both throw PermissionError. The file size in `request` must not overflow.
+// Both throw PermissionError.
 pb::LeaseGrant check_read_signature(const net::ClientIdentity& client, const pb::ReadFileRequest& request);
 void check_write_signature(const net::ClientIdentity& client, const pb::ReplicaWrite& write);
 

@@ -12,6 +12,7 @@ void add_confirmed_replica(pb::ConfirmTask& task, const pb::DataFile& file, cons
   pb::DataFile& entry = *task.add_files();
   entry.set_id(file.id());
   entry.set_record_count(file.record_count());
+  if (file.has_frames()) *entry.mutable_frames() = file.frames();
   *entry.add_replicas() = replica;
 }
 

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "storage/files/manifest_layout.h"
 #include "storage/parity/index.h"
 #include "util/numeric.h"
 
@@ -36,8 +37,7 @@ ParityCoverage::ParityCoverage(const pb::Manifest& manifest, const WorkerMap& wo
   for (const pb::Partition& partition : manifest.partitions()) {
     for (const pb::DataFile& file : partition.files()) {
       add_domain(file, /*accepts_draining=*/true);
-      is_covered_[file.id()].resize(
-          divide_rounding_up(file.record_count(), manifest.header().parity_unit_record_count()));
+      is_covered_[file.id()].resize(storage::count_parity_units(file, manifest.header()));
     }
   }
   for (const pb::ParityGroup& group : manifest.parity_groups()) {

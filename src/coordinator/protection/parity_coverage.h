@@ -10,7 +10,7 @@ namespace pipesort::coordinator {
 // Finds the units of a manifest that are in no parity group of a given tolerance. Not thread-safe.
 class ParityCoverage {
  public:
-  // `manifest` needs parity_unit_record_count. With `covers_racks`, a group must also survive the loss of a rack.
+  // `manifest` needs the size of its units. With `covers_racks`, a group must also survive the loss of a rack.
   // Under DrainPolicy::kVacate, which is that of a repair, a parity file on a draining worker counts as lost. Takes
   // time linear in the number of units.
   ParityCoverage(const pb::Manifest& manifest, const WorkerMap& workers, int required_tolerance, bool covers_racks,

@@ -32,7 +32,7 @@ struct PendingUnits {
 PendingUnits list_pending_units(const pb::Manifest& manifest, const ParityCoverage& coverage,
                                 const WorkerMap& workers) {
   const pb::DatasetHeader& header = manifest.header();
-  const std::uint64_t unit_record_count = header.parity_unit_record_count();
+  const std::uint64_t unit_size = storage::get_parity_unit_size(header);
   PendingUnits pending;
   for (const pb::Partition& partition : manifest.partitions()) {
     for (const pb::DataFile& file : partition.files()) {
@@ -46,10 +46,9 @@ PendingUnits list_pending_units(const pb::Manifest& manifest, const ParityCovera
       entry.mutable_unit_indexes()->Add(unit_indexes.begin(), unit_indexes.end());
       ++pending.file_counts[{worker, replicas.front().disk_index()}];
       // A short unit takes as much parity as a whole one.
-      pending.bytes_by_worker[worker] +=
-          static_cast<double>(unit_indexes.size() * unit_record_count * header.record_size());
+      pending.bytes_by_worker[worker] += static_cast<double>(unit_indexes.size() * unit_size);
       pending.byte_count +=
-          std::min(unit_indexes.size() * unit_record_count, file.record_count()) * header.record_size();
+          std::min(unit_indexes.size() * unit_size, storage::get_stored_size(file, header.record_size()));
     }
   }
   return pending;
@@ -129,8 +128,8 @@ SpaceRequirement plan_space(const std::vector<ParityNode>& nodes, const pb::Data
   const std::vector<double> parity_bytes = estimate_parity_bytes(nodes, get_rack_policy(header));
   std::set<std::string_view> domains;
   for (const ParityNode& node : nodes) domains.insert(node.worker->failure_domain);
-  const std::uint32_t layout_count = plan::count_parity_layouts(
-      nodes.size(), domains.size(), byte_count, header.record_size() * header.parity_unit_record_count());
+  const std::uint32_t layout_count =
+      plan::count_parity_layouts(nodes.size(), domains.size(), byte_count, storage::get_parity_unit_size(header));
   const std::size_t file_count = storage::kMaxParityCount * std::max(layout_count, storage::kGroupsPerLayout);
   for (std::uint32_t index = 0; index < nodes.size(); ++index) {
     const ParityNode& node = nodes[index];
@@ -158,8 +157,7 @@ void ParityEncoding::start(pb::Manifest manifest, int required_tolerance, DrainP
                            SpaceRequirement other_space) {
   result_ = {.manifest = std::move(manifest)};
   if (pb::DatasetHeader& header = *result_.manifest.mutable_header(); header.parity_unit_record_count() == 0) {
-    std::uint64_t count = 0;
-    for (const pb::Partition& partition : result_.manifest.partitions()) count += storage::count_records(partition);
+    const std::uint64_t count = storage::sum_stored_sizes(result_.manifest) / header.record_size();
     header.set_parity_unit_record_count(choose_unit_record_count(count, header.record_size(), context_.get_workers()));
   }
   required_tolerance_ = required_tolerance;

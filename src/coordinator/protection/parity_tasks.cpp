@@ -62,7 +62,7 @@ class RebuildPlanner {
     }
     const std::size_t workers_per_file = list_writable_workers(workers_).size() / (targets.size() + 1);
     for (const auto& [file, target] : targets) {
-      const std::uint64_t file_size = file->record_count() * header_.record_size();
+      const std::uint64_t file_size = get_stored_size(*file);
       const std::uint64_t part_size = generate_write_id ? choose_part_size(file_size, workers_per_file) : file_size;
       if (part_size >= file_size) {
         add_copy(*file, target);
@@ -94,6 +94,10 @@ class RebuildPlanner {
     std::set<const WorkerInfo*> column_holders;
     std::size_t max_column_count = 0;
   };
+
+  std::uint64_t get_stored_size(const pb::DataFile& file) const {
+    return storage::get_stored_size(file, header_.record_size());
+  }
 
   Neighbors find_neighbors(std::uint64_t file_id,
                            Protection::DomainField domain_field = &WorkerInfo::failure_domain) const {
@@ -127,7 +131,7 @@ class RebuildPlanner {
         if (policy == DrainPolicy::kVacate && header_.group_prefix() > 0 && !holders_.contains(file.id()))
           grouped_partitions_[file.id()] = &partition;
         for (const pb::Replica& replica : list_usable_replicas(workers_, file)) {
-          data_bytes_[{replica.worker(), replica.disk_index()}] += file.record_count() * header_.record_size();
+          data_bytes_[{replica.worker(), replica.disk_index()}] += get_stored_size(file);
         }
       }
     }
@@ -157,7 +161,7 @@ class RebuildPlanner {
 
   // Keeping a column on one worker leaves the other free domains to other columns.
   std::optional<pb::Replica> choose_target(const pb::DataFile& file) {
-    const std::uint64_t byte_count = file.record_count() * header_.record_size();
+    const std::uint64_t byte_count = get_stored_size(file);
     Neighbors neighbors = find_neighbors(file.id());
     Neighbors rack_neighbors = covers_racks_ ? find_neighbors(file.id(), &WorkerInfo::rack) : Neighbors();
     // A third column in a rack also makes the group be encoded again, but weakens it less until then.
@@ -232,7 +236,7 @@ class RebuildPlanner {
 
   void add_copy(const pb::DataFile& file, const pb::Replica& target) {
     const bool is_lost = list_usable_replicas(workers_, file).empty();
-    const std::uint64_t size = file.record_count() * header_.record_size();
+    const std::uint64_t size = get_stored_size(file);
     add_task_file(is_lost ? choose_rebuilder(file, target, size) : target.worker(), file, target);
   }
 
@@ -244,7 +248,7 @@ class RebuildPlanner {
 
   // Each part needs a worker of its own, because results are reported by file.
   void add_parts(const pb::DataFile& file, const pb::Replica& target, std::uint64_t part_size, std::uint64_t write_id) {
-    const std::uint64_t file_size = file.record_count() * header_.record_size();
+    const std::uint64_t file_size = get_stored_size(file);
     std::set<std::string> excluded_workers{target.worker()};
     for (std::uint64_t offset = 0; offset < file_size; offset += part_size) {
       const std::uint64_t size = std::min(part_size, file_size - offset);
@@ -343,7 +347,8 @@ ScrubPlan plan_parity_scrubs(const storage::ParityIndex& index, const WorkerMap&
     if (group.files().empty() || !std::ranges::all_of(list_columns(group), is_column_usable)) continue;
     const pb::DataFile& file = group.files(0);
     file_ids_by_worker[list_usable_replicas(workers, file).front().worker()].push_back(file.id());
-    plan.byte_count += file.record_count() * header.record_size() * (group.columns_size() + group.files_size());
+    plan.byte_count +=
+        storage::get_stored_size(file, header.record_size()) * (group.columns_size() + group.files_size());
   }
   for (const auto& [worker, file_ids] : file_ids_by_worker) {
     pb::DatasetTaskSpec& spec = get_or_add_spec(plan.specs, worker, header);

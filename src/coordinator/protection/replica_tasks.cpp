@@ -78,7 +78,8 @@ std::vector<PendingCopy> schedule_copies(const std::vector<const pb::DataFile*>&
     PendingCopy& copy = copies[index];
     copy.file = *files[index];
     copy.file.mutable_replicas()->Assign(replica_lists[index].begin(), replica_lists[index].end());
-    copy.source = {replica.worker(), replica.disk_index(), total.file_count++, copy.file.record_count() * record_size};
+    copy.source = {replica.worker(), replica.disk_index(), total.file_count++,
+                   storage::get_stored_size(copy.file, record_size)};
     copy.start_fraction = total.byte_count;
     total.byte_count += static_cast<double>(copy.source.byte_count);
   }
@@ -258,7 +259,7 @@ CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
         continue;
       }
       pb::DataFile& file = *files_by_id.at(copy.source().id());
-      const std::uint64_t file_size = file.record_count() * outcome.spec.record_size();
+      const std::uint64_t file_size = storage::get_stored_size(file, outcome.spec.record_size());
       if (copy.has_part() && (part_bytes_by_file[file.id()] += copy.part().size()) < file_size) continue;
       remove_replicas(file, [&](const pb::Replica& replica) { return replica.worker() == target; });
       pb::Replica& replica = *file.add_replicas();

@@ -119,9 +119,13 @@ pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const 
   for (const pb::RebuiltShare& share : shares) {
     const SortFile& file = parameters.files[share.file_index()];
     const std::uint64_t unit_record_count = get_unit_record_count(parameters, file);
-    ranges_by_input[file.input_index].push_back(
-        {file.file->id(), share.first_record() / unit_record_count,
-         divide_rounding_up(share.first_record() + share.record_count(), unit_record_count)});
+    storage::UnitRange& units =
+        ranges_by_input[file.input_index].emplace_back(storage::UnitRange{file.file->id(), 0, UINT64_MAX});
+    // Only the frame index of a compressed file says which units have the records.
+    if (!file.file->has_frames()) {
+      units.first_index = share.first_record() / unit_record_count;
+      units.end_index = divide_rounding_up(share.first_record() + share.record_count(), unit_record_count);
+    }
     const auto entry = skipped_columns.find(file.file->id());
     if (entry != skipped_columns.end()) sources.mutable_skipped_columns()->insert(*entry);
   }

@@ -192,8 +192,8 @@ void FileStore::start_opening(const DataFileInfo& file, const pb::Replica& repli
                               std::shared_ptr<OpenReplica> result, io::DiskCallback callback) const {
   if (!replica.has_imported()) {
     return get_directory(replica.disk_index())
-        .start_opening(file.dataset_id, file.file_id, file.record_count * file.record_size, needs_checksums,
-                       std::move(result), std::move(callback));
+        .start_opening(file.dataset_id, file.file_id, file.get_stored_size(), needs_checksums, std::move(result),
+                       std::move(callback));
   }
   const fs::path path = replica.imported().path();
   const std::shared_ptr<io::CallQueue>& calls = import_calls_.get_queue(path);

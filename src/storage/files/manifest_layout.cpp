@@ -76,6 +76,16 @@ std::vector<const pb::DataFile*> list_files(const pb::Manifest& manifest) {
   return files;
 }
 
+std::uint32_t choose_format_version(const pb::Manifest& /*manifest*/) { return kManifestFormatVersion; }
+
+std::uint64_t sum_stored_sizes(const pb::Manifest& manifest) {
+  std::uint64_t size = 0;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::DataFile& file : partition.files()) size += get_stored_size(file, manifest.header().record_size());
+  }
+  return size;
+}
+
 std::uint64_t count_records(const pb::Partition& partition) {
   std::uint64_t record_count = 0;
   for (const pb::DataFile& file : partition.files()) record_count += file.record_count();

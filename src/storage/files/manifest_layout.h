@@ -41,6 +41,28 @@ struct FileOrdinals {
 std::vector<pb::DataFile*> list_files(pb::Manifest& manifest);
 std::vector<const pb::DataFile*> list_files(const pb::Manifest& manifest);
 
+// Returns the format_version of a new manifest.
+std::uint32_t choose_format_version(const pb::Manifest& manifest);
+
+// Returns the bytes that each replica of `file` takes. Only a compressed file states them, so manifests of all versions
+// are read as they are.
+inline std::uint64_t get_stored_size(const pb::DataFile& file, std::size_t record_size) {
+  return file.has_frames() ? file.frames().stored_size() : file.record_count() * record_size;
+}
+
+// Returns the sum for the data files, without replicas, parity and key indexes.
+std::uint64_t sum_stored_sizes(const pb::Manifest& manifest);
+
+// Returns the bytes of a parity unit. They are whole records only in a plain file.
+inline std::uint64_t get_parity_unit_size(const pb::DatasetHeader& header) {
+  return header.parity_unit_record_count() * header.record_size();
+}
+
+// `header` needs a unit size.
+inline std::uint64_t count_parity_units(const pb::DataFile& file, const pb::DatasetHeader& header) {
+  return divide_rounding_up(get_stored_size(file, header.record_size()), get_parity_unit_size(header));
+}
+
 // Returns the sum of the record counts of the partition's files.
 std::uint64_t count_records(const pb::Partition& partition);
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -46,6 +47,28 @@ struct DataFileInfo {
   std::uint64_t file_id = 0;
   std::size_t record_size = 0;
   std::uint64_t record_count = 0;
+  // Overrides record_count * record_size.
+  std::optional<std::uint64_t> stored_size = std::nullopt;
+  // Zero unless the file is compressed.
+  std::uint32_t frame_record_count = 0;
+
+  std::uint64_t get_stored_size() const { return stored_size.value_or(record_count * record_size); }
+};
+
+// `file` is a pb::DataFile, or another message with its record_count and frames.
+template <typename File>
+DataFileInfo make_file_info(std::uint64_t dataset_id, std::uint64_t file_id, std::size_t record_size,
+                            const File& file) {
+  DataFileInfo info{dataset_id, file_id, record_size, file.record_count()};
+  if (file.has_frames()) info.stored_size = file.frames().stored_size();
+  info.frame_record_count = file.frames().frame_record_count();
+  return info;
+}
+
+// Consecutive bytes of a data file. In an imported one they count from its first record.
+struct StoredRange {
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
 };
 
 // The disk that receives one replica. It is local if `worker` is the name of the context's store.

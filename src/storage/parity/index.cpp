@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "storage/files/manifest_layout.h"
 #include "storage/parity/codec.h"
 #include "util/error.h"
 
@@ -156,12 +157,10 @@ void ParityIndex::add_column(int group_index, const pb::ParityColumn& column,
 }
 
 std::uint64_t ParityIndex::count_units(const pb::DataFile& file) const {
-  return divide_rounding_up(file.record_count(), manifest_->header().parity_unit_record_count());
+  return count_parity_units(file, manifest_->header());
 }
 
-std::uint64_t ParityIndex::get_unit_size() const {
-  return manifest_->header().parity_unit_record_count() * manifest_->header().record_size();
-}
+std::uint64_t ParityIndex::get_unit_size() const { return get_parity_unit_size(manifest_->header()); }
 
 const pb::DataFile* ParityIndex::find_file(std::uint64_t file_id) const {
   const auto entry = files_.find(file_id);

@@ -25,7 +25,7 @@ FileRange ParitySources::locate(const pb::ParityGroup& group, int column_index, 
     const pb::DataFile& file = group.files(column_index - group.columns_size());
     const FileRange range{&file, row_index * get_parity_size(unit_size) + get_parity_size(offset),
                           get_parity_size(size)};
-    return range.offset + range.size <= file.record_count() * record_size ? range : FileRange{.size = range.size};
+    return range.offset + range.size <= get_stored_size(file, record_size) ? range : FileRange{.size = range.size};
   }
   const pb::ParityColumn& column = group.columns(column_index);
   const auto file_number = static_cast<int>(column.file_numbers(row_index));
@@ -33,7 +33,7 @@ FileRange ParitySources::locate(const pb::ParityGroup& group, int column_index, 
   const pb::DataFile* file = index_.find_file(column.file_ids(file_number - 1));
   if (file == nullptr) return {.size = size};
   const std::uint64_t unit_offset = column.unit_indexes(row_index) * unit_size;
-  const std::uint64_t stored_size = std::min(unit_size, file->record_count() * record_size - unit_offset);
+  const std::uint64_t stored_size = std::min(unit_size, get_stored_size(*file, record_size) - unit_offset);
   return {file, unit_offset + offset, std::min<std::uint64_t>(size, stored_size - std::min(stored_size, offset))};
 }
 
@@ -83,14 +83,13 @@ int ParitySources::get_slowness_rank(const pb::Replica& replica) const {
   return storage::get_slowness_rank(slow_disks_, replica);
 }
 
-// Cells are not whole records, so each file is read as one of single bytes.
 std::unique_ptr<PieceRead> ParitySources::start_read(const FileRange& range, const pb::Replica& replica, Buffer buffer,
                                                      bool is_retry) {
   const ReadMode mode = is_retry ? ReadMode::kVerified : read_mode_.load();
   const pb::DatasetHeader& header = index_.get_manifest().header();
-  const DataFileInfo file{header.dataset_id(), range.file->id(), 1, range.file->record_count() * header.record_size()};
+  const DataFileInfo file = make_file_info(header.dataset_id(), range.file->id(), header.record_size(), *range.file);
   if (!context_.is_local(replica.worker())) {
-    pb::ReadFileRequest request = make_read_request(file, replica, range.offset, range.size);
+    pb::ReadFileRequest request = make_read_request(file, replica, {range.offset, range.size});
     request.set_is_urgent(mode == ReadMode::kSubstitute);
     return std::make_unique<PieceRead>(context_, addresses_.at(replica.worker()), request, std::move(buffer));
   }
@@ -98,7 +97,7 @@ std::unique_ptr<PieceRead> ParitySources::start_read(const FileRange& range, con
     const MutexLock lock(mutex_);
     return local_readers_.try_emplace(&replica, *context_.store, file, replica).first->second;
   }();
-  return std::make_unique<PieceRead>(reader.read(range.offset, range.size, std::move(buffer), mode));
+  return std::make_unique<PieceRead>(reader.read_bytes({range.offset, range.size}, std::move(buffer), mode));
 }
 
 void ParitySources::share_read(const FileRange& range, const pb::Replica& replica, Buffer bytes) const {

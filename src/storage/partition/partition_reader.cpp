@@ -1,203 +1,30 @@
 #include "storage/partition/partition_reader.h"
 
 #include <algorithm>
-#include <deque>
-#include <optional>
-#include <set>
 
-#include "storage/parity/piece_rebuild.h"
-#include "storage/peer_client.h"
-#include "storage/peer_protocol.h"
-#include "util/concurrency/buffer_pool.h"
-#include "util/logging.h"
+#include "storage/files/manifest_layout.h"
+#include "storage/partition/extent_reader.h"
 #include "util/random_id.h"
 
 namespace pipesort::storage {
 namespace {
 
-// Memory is divided into at least this many buffers, so that several disks work at once.
-constexpr std::size_t kTargetBufferCount = 8;
-// Each pending read of a small file holds a descriptor on its worker.
-constexpr std::size_t kMaxBufferCount = 64;
-// The pieces of stripes share a few files, and parity units make them small.
-constexpr std::size_t kMaxStripedBufferCount = 128;
-constexpr const char* kParityAddress = "parity";
-
-// Cuts the part of `extents` that `options` selects at multiples of `block_record_count` in each file, so that
-// consecutive pieces share no checksum block and the disk reads them without a seek. In a dataset with parity, those
-// multiples count from the start of each unit.
-std::vector<Extent> list_pieces(const std::vector<Extent>& extents, const PartitionReader::Options& options,
-                                std::uint64_t block_record_count) {
-  const std::uint64_t unit_record_count =
-      options.parity ? options.parity->get_index().get_manifest().header().parity_unit_record_count() : UINT64_MAX;
-  std::vector<Extent> pieces;
+// Returns the part of the partition's extents that `options` selects.
+std::vector<Extent> select_extents(const pb::Partition& partition, const PartitionReader::Options& options) {
+  std::vector<Extent> extents;
   std::uint64_t skip_count = options.first_record;
   std::uint64_t remaining_count = options.record_count;
-  for (const Extent& extent : extents) {
-    const std::uint64_t end = extent.first_record + extent.record_count;
-    std::uint64_t record = extent.first_record + std::min(skip_count, extent.record_count);
-    skip_count -= record - extent.first_record;
-    while (record < end && remaining_count > 0) {
-      const std::uint64_t unit_offset = record % unit_record_count;
-      const std::uint64_t count = std::min({end - record, remaining_count, unit_record_count - unit_offset,
-                                            block_record_count - unit_offset % block_record_count});
-      pieces.push_back({extent.file_index, record, count});
-      record += count;
-      remaining_count -= count;
-    }
+  for (const Extent& extent : list_extents(partition)) {
+    const std::uint64_t skipped_count = std::min(skip_count, extent.record_count);
+    const std::uint64_t count = std::min(extent.record_count - skipped_count, remaining_count);
+    if (count > 0) extents.push_back({extent.file_index, extent.first_record + skipped_count, count});
+    skip_count -= skipped_count;
+    remaining_count -= count;
   }
-  return pieces;
+  return extents;
 }
 
 }  // namespace
-
-struct PartitionReader::State {
-  struct Source {
-    pb::Replica replica;
-    // Empty for the local replica, and kParityAddress for rebuilding.
-    std::string address;
-  };
-
-  // One of the two is set.
-  struct PendingPiece {
-    std::optional<PieceRead> read;
-    std::optional<PieceRebuild> rebuild;
-  };
-
-  struct FileSources {
-    DataFileInfo info;
-    // In order of preference. A source that fails moves to the end.
-    std::vector<Source> sources;
-    std::optional<ReplicaReader> local_reader;
-    // The file in the parity index, if it is in a group.
-    const pb::DataFile* protected_file = nullptr;
-  };
-
-  void add_file(const pb::DataFile& file, const Options& options, const WorkerAddresses& addresses) {
-    FileSources& entry = files.emplace_back();
-    entry.info = {options.dataset_id, file.id(), options.record_size, file.record_count()};
-    for (const pb::Replica& replica : file.replicas()) {
-      if (context.is_local(replica.worker())) {
-        entry.sources.insert(entry.sources.begin(), {replica, ""});
-        entry.local_reader.emplace(*context.store, entry.info, replica);
-      } else if (addresses.contains(replica.worker())) {
-        entry.sources.push_back({replica, addresses.at(replica.worker())});
-      }
-    }
-    if (!options.can_fail_over_to_parity && entry.local_reader) return;
-    if (!parity || parity->get_index().get_group_indexes(file.id()).empty()) return;
-    entry.protected_file = parity->get_index().find_file(file.id());
-    entry.sources.push_back({{}, kParityAddress});
-  }
-
-  // Throws UnavailableError if a piece has no replica on a live worker.
-  void check_sources(const pb::Partition& partition) const {
-    for (const Extent& piece : pieces) {
-      if (!files[piece.file_index].sources.empty()) continue;
-      const pb::DataFile& file = partition.files(static_cast<int>(piece.file_index));
-      std::vector<std::string> workers;
-      for (const pb::Replica& replica : file.replicas()) workers.push_back(replica.worker());
-      throw UnavailableError("file_id={} has no replica on a live worker; its holders are [{}]", format_id(file.id()),
-                             fmt::join(workers, ", "));
-    }
-  }
-
-  void start_next_read(Buffer buffer) {
-    const Extent& piece = pieces[next_piece_index + reads.size()];
-    FileSources& file = files[piece.file_index];
-    // During a failover, fail_over() alone orders the sources of that file, so that each is tried.
-    if (failure_count == 0 || piece.file_index != pieces[next_piece_index].file_index) {
-      std::stable_partition(file.sources.begin(), file.sources.end(), [&](const Source& source) {
-        // A worker stays unreachable until a call succeeds, and rebuilding costs too much to go on without trying one.
-        if (file.protected_file != nullptr && !failed_addresses.contains(source.address) &&
-            !(avoids_unreachable_holders && context.peers->is_in_backoff(source.address))) {
-          return true;
-        }
-        return source.address.empty() || !context.peers->is_unreachable(source.address);
-      });
-    }
-    const Source& source = file.sources.front();
-    if (source.address == kParityAddress) {
-      const std::size_t record_size = file.info.record_size;
-      const FileRange range{file.protected_file, piece.first_record * record_size, piece.record_count * record_size};
-      reads.emplace_back().rebuild.emplace(*parity, range, std::move(buffer));
-      return;
-    }
-    if (source.address.empty()) {
-      reads.emplace_back().read.emplace(
-          file.local_reader->read(piece.first_record, piece.record_count, std::move(buffer)));
-      return;
-    }
-    reads.emplace_back().read.emplace(
-        context, source.address, make_read_request(file.info, source.replica, piece.first_record, piece.record_count),
-        std::move(buffer));
-  }
-
-  // Buffers are handed out in the order of the pieces.
-  void read_ahead() {
-    for (PendingPiece& pending : reads) {
-      if (!pending.rebuild || pending.rebuild->start_reads(*pool)) continue;
-      // A read that fails releases its buffer early, so later pieces may hold all when the first one starts over.
-      while (reads.size() > 1 && reads.front().rebuild && !reads.front().rebuild->has_pending_read()) reads.pop_back();
-      return;
-    }
-    while (next_piece_index + reads.size() < pieces.size()) {
-      Buffer buffer = pool->try_acquire();
-      if (!buffer) return;
-      start_next_read(std::move(buffer));
-      if (reads.back().rebuild && !reads.back().rebuild->start_reads(*pool)) return;
-    }
-  }
-
-  // Call while handling the failure of the next piece. Rethrows it if no other source is left.
-  void fail_over(const Error& error, bool is_bad_replica) {
-    FileSources& file = files[pieces[next_piece_index].file_index];
-    // It need not be the first source, because a later read may have changed their order.
-    const std::string address = reads.front().read ? reads.front().read->get_address() : kParityAddress;
-    const auto source = std::ranges::find(file.sources, address, &Source::address);
-    failed_addresses.insert(address);
-    // The later reads hold the buffers, and may be waiting for the same source.
-    reads.clear();
-    if (is_bad_replica && address != kParityAddress) bad_replica_addresses.insert(address);
-    if (++failure_count > file.sources.size() || file.sources.size() == 1) {
-      if (bad_replica_addresses.size() < 2 || pieces[next_piece_index].record_count == 1) throw;
-      return split_next_piece();
-    }
-    spdlog::warn("replica_failover file_id={} error={}", format_id(file.info.file_id), quote_log_value(error.what()));
-    std::rotate(source, source + 1, file.sources.end());
-  }
-
-  // Replicas whose bad blocks differ complete each other.
-  void split_next_piece() {
-    Extent& piece = pieces[next_piece_index];
-    const Extent first_half{piece.file_index, piece.first_record, piece.record_count / 2};
-    piece.first_record += first_half.record_count;
-    piece.record_count -= first_half.record_count;
-    pieces.insert(pieces.begin() + static_cast<std::ptrdiff_t>(next_piece_index), first_half);
-    reset_failures();
-  }
-
-  void reset_failures() {
-    failure_count = 0;
-    bad_replica_addresses.clear();
-  }
-
-  StorageContext context;
-  std::shared_ptr<ParitySources> parity;
-  bool avoids_unreachable_holders = false;
-  std::set<std::string> failed_addresses;
-  std::vector<FileSources> files;
-  std::vector<Extent> pieces;
-  std::shared_ptr<BufferPool> pool;
-  std::size_t next_piece_index = 0;
-  // Failed attempts at the next piece. The limit is one more than the number of sources, because the first attempt
-  // may have failed long ago, on a source that has recovered.
-  std::size_t failure_count = 0;
-  // The sources of those attempts that have answered, but could not read their replica.
-  std::set<std::string> bad_replica_addresses;
-  // Of the pieces from next_piece_index on.
-  std::deque<PendingPiece> reads;
-};
 
 pb::Partition make_single_file_partition(const pb::DataFile& file) {
   pb::Partition partition;
@@ -206,61 +33,22 @@ pb::Partition make_single_file_partition(const pb::DataFile& file) {
 }
 
 PartitionReader::PartitionReader(const StorageContext& context, const Options& options, const pb::Partition& partition,
-                                 const WorkerAddresses& addresses, const std::stop_token& stop)
-    : state_(std::make_unique<State>()) {
+                                 const WorkerAddresses& addresses, const std::stop_token& stop) {
   if (partition.is_corrupt()) {
     throw Error(ErrorCode::kFailed, "a scrub has found corrupt records in the partition with file_id={}",
                 format_id(partition.files(0).id()));
   }
-  state_->context = context;
-  state_->parity = options.parity;
-  state_->avoids_unreachable_holders = options.avoids_unreachable_holders;
-  for (const pb::DataFile& file : partition.files()) state_->add_file(file, options, addresses);
-  const bool is_degraded = std::ranges::any_of(state_->files, [](const State::FileSources& file) {
-    return file.protected_file != nullptr && file.sources.size() == 1;
-  });
-  const std::size_t max_piece_size =
-      std::min(options.memory_bytes / (is_degraded ? kRebuildBufferCount : kTargetBufferCount),
-               options.parity ? kMaxRebuildSize : kMaxTransferSize);
-  state_->pieces =
-      list_pieces(list_extents(partition), options, choose_aligned_record_count(options.record_size, max_piece_size));
-  if (state_->pieces.empty()) return;
-  state_->check_sources(partition);
-  const std::size_t piece_size =
-      std::ranges::max(state_->pieces, {}, &Extent::record_count).record_count * options.record_size;
-  const std::size_t buffer_size = options.parity ? get_rebuild_capacity(piece_size) : get_read_capacity(piece_size);
-  const std::size_t useful_count = state_->pieces.size() * (options.parity ? kMaxColumnCount : 1);
-  const std::size_t buffer_count = std::clamp<std::size_t>(
-      std::min(options.memory_bytes / buffer_size, useful_count), options.parity ? kMinRebuildBufferCount : 2,
-      partition.stripe_file_indexes().empty() ? kMaxBufferCount : kMaxStripedBufferCount);
-  state_->pool = std::make_shared<BufferPool>(context.arena, buffer_size, buffer_count, stop);
-  state_->read_ahead();
+  const std::vector<Extent> extents = select_extents(partition, options);
+  ExtentReader::Plan plan{.element_size = options.record_size};
+  for (const Extent& extent : extents) {
+    plan.extents.push_back(
+        {extent.file_index, extent.first_record * options.record_size, extent.record_count * options.record_size});
+  }
+  plain_reader_ = std::make_unique<ExtentReader>(context, options, partition, plan, addresses, stop);
 }
 
 PartitionReader::~PartitionReader() = default;
 
-Buffer PartitionReader::read_next(const std::stop_token& stop) {
-  State& state = *state_;
-  while (state.next_piece_index < state.pieces.size()) {
-    if (state.reads.empty()) state.start_next_read(state.pool->acquire(stop));
-    state.read_ahead();
-    try {
-      State::PendingPiece& pending = state.reads.front();
-      Buffer buffer = pending.read ? pending.read->wait(stop) : pending.rebuild->advance(*state.pool, stop);
-      if (!buffer) continue;
-      state.reads.pop_front();
-      ++state.next_piece_index;
-      state.reset_failures();
-      return buffer;
-    } catch (const BadReplicaError& error) {
-      state.fail_over(error, /*is_bad_replica=*/true);
-    } catch (const RemoteReplicaError& error) {
-      state.fail_over(error, /*is_bad_replica=*/true);
-    } catch (const UnavailableError& error) {
-      state.fail_over(error, /*is_bad_replica=*/false);
-    }
-  }
-  return {};
-}
+Buffer PartitionReader::read_next(const std::stop_token& stop) { return plain_reader_->read_next(stop); }
 
 }  // namespace pipesort::storage

@@ -9,14 +9,13 @@
 
 namespace pipesort::storage {
 
+class ExtentReader;
 class ParitySources;
 
 // Returns a partition that consists of `file`, for reading one file.
 pb::Partition make_single_file_partition(const pb::DataFile& file);
 
-// Reads a record range of a partition in order, with checksums verified and with read-ahead across disks and workers.
-// It prefers a local replica, fails over to the others, and rebuilds from parity what none of them delivers. Not
-// thread-safe.
+// Reads a record range of a partition in order, through an ExtentReader. Not thread-safe.
 class PartitionReader {
  public:
   struct Options {
@@ -49,8 +48,7 @@ class PartitionReader {
   Buffer read_next(const std::stop_token& stop);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<ExtentReader> plain_reader_;
 };
 
 }  // namespace pipesort::storage

@@ -3,6 +3,8 @@
 #include "io/disk/disk_marker.h"
 #include "storage/files/buffers.h"
 #include "storage/files/file_store.h"
+#include "storage/files/manifest_layout.h"
+#include "storage/partition/extent_reader.h"
 #include "util/concurrency/wait.h"
 #include "worker/tasks/task_run.h"
 
@@ -21,8 +23,7 @@ bool has_recorded_damage(TaskRun& run, const pb::DataFile& file) {
 // Records a failure of the replica. Returns whether it is there, damaged or not.
 bool confirm_file(TaskRun& run, const pb::DataFile& file, bool reports_damage, const std::stop_token& stop) {
   try {
-    run.get_context().storage.store->confirm_replica(run.get_file_info(file.id(), file.record_count()),
-                                                     file.replicas(0), stop);
+    run.get_context().storage.store->confirm_replica(run.get_file_info(file), file.replicas(0), stop);
     return true;
   } catch (const storage::BadReplicaError& error) {
     if (reports_damage || !error.is_damaged()) run.add_file_failure(file.id(), error);
@@ -32,25 +33,22 @@ bool confirm_file(TaskRun& run, const pb::DataFile& file, bool reports_damage, c
 
 // Reads on after a bad block, so that the DamageLog learns of all of them. A file without any leaves the log.
 // Returns whether it is intact.
-bool scrub_file(TaskRun& run, storage::PartitionReader::Options options, pb::DataFile file,
+bool scrub_file(TaskRun& run, const storage::PartitionReader::Options& options, const pb::DataFile& file,
                 const std::stop_token& stop) {
   const storage::StorageContext& context = run.get_context().storage;
   storage::ManagedDirectory& directory = context.store->get_directory(file.replicas(0).disk_index());
   bool is_intact = true;
-  // Blocks are not whole records, so a managed file is read as one of single bytes. An imported one is damaged as a
-  // whole.
-  if (!file.replicas(0).has_imported())
-    file.set_record_count(file.record_count() * std::exchange(options.record_size, 1));
-  while (options.first_record < file.record_count()) {
+  for (std::uint64_t offset = 0; offset < storage::get_stored_size(file, options.record_size);) {
     try {
-      storage::PartitionReader reader(context, options, storage::make_single_file_partition(file), {}, stop);
+      storage::ExtentReader reader(context, options, file, {offset, UINT64_MAX}, {}, stop);
       while (const Buffer buffer = reader.read_next(stop)) {
         run.add_processed_bytes(buffer.size());
-        options.first_record += buffer.size() / options.record_size;
+        offset += buffer.size();
       }
     } catch (const storage::BadReplicaError& error) {
       if (!error.is_damaged()) throw;
-      options.first_record = directory.get_damage_log().find_range_end(file.id(), options.first_record);
+      // An imported file is damaged as a whole.
+      offset = directory.get_damage_log().find_range_end(file.id(), offset);
       is_intact = false;
     }
   }

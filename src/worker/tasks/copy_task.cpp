@@ -1,5 +1,6 @@
 #include "storage/files/manifest_layout.h"
 #include "storage/parity/piece_rebuild.h"
+#include "storage/partition/extent_reader.h"
 #include "storage/peer_client.h"
 #include "worker/tasks/replica_write_queue.h"
 
@@ -13,18 +14,11 @@ constexpr std::size_t kMinRebuildBytes = 8 * kMiB;
 using CopiedFiles = std::vector<const pb::CopyTask::File*>;
 
 // Removes unreachable sources from `addresses`, so that each further file does not wait for them.
-void copy_records(TaskRun& run, storage::PartitionReader::Options options, pb::DataFile file,
-                  storage::WorkerAddresses& addresses, storage::FileWriter& writer, const std::stop_token& stop) {
+void copy_bytes(TaskRun& run, const storage::PartitionReader::Options& options, const pb::CopyTask::File& file,
+                storage::WorkerAddresses& addresses, storage::FileWriter& writer, const std::stop_token& stop) {
   const storage::StorageContext& storage = run.get_context().storage;
-  // A record may touch a bad block in each replica, so those are read as files of single bytes.
-  if (!options.parity && file.replicas_size() > 1 &&
-      std::ranges::none_of(file.replicas(), &pb::Replica::has_imported)) {
-    const std::uint64_t record_size = std::exchange(options.record_size, 1);
-    options.first_record *= record_size;
-    options.record_count = std::min(options.record_count, file.record_count()) * record_size;
-    file.set_record_count(file.record_count() * record_size);
-  }
-  storage::PartitionReader reader(storage, options, storage::make_single_file_partition(file), addresses, stop);
+  const storage::StoredRange range{file.part().offset(), file.has_part() ? file.part().size() : UINT64_MAX};
+  storage::ExtentReader reader(storage, options, file.source(), range, addresses, stop);
   try {
     while (Buffer buffer = reader.read_next(stop)) {
       run.add_processed_bytes(buffer.size());
@@ -43,17 +37,9 @@ void copy_files(TaskRun& run, const storage::PartitionReader::Options& options, 
   storage::WorkerAddresses addresses = run.get_spec().worker_addresses();
   ReplicaWriteQueue writes(run, stop);
   for (const pb::CopyTask::File* file : files) {
-    const pb::DataFile& source = file->source();
-    storage::PartitionReader::Options range = options;
-    if (file->has_part()) {
-      range.first_record = file->part().offset() / options.record_size;
-      range.record_count = file->part().size() / options.record_size;
-    }
     writes.write_file(
-        run.get_file_info(source.id(), source.record_count()), file->target_worker(), file->disk_index(),
-        [&](storage::FileWriter& writer, pb::FileResult&) {
-          copy_records(run, range, source, addresses, writer, stop);
-        },
+        run.get_file_info(file->source()), file->target_worker(), file->disk_index(),
+        [&](storage::FileWriter& writer, pb::FileResult&) { copy_bytes(run, options, *file, addresses, writer, stop); },
         file->part());
   }
   writes.finish();
@@ -62,11 +48,13 @@ void copy_files(TaskRun& run, const storage::PartitionReader::Options& options, 
 // A rebuild gets a share of the disks in proportion to its requests in flight. Those are therefore proportional to the
 // size of `files`, so that the files of all workers finish together.
 std::size_t choose_rebuild_bytes(const storage::ParityIndex& index, const CopiedFiles& files) {
-  double record_count = 0;
-  for (const pb::CopyTask::File* file : files) record_count += static_cast<double>(file->source().record_count());
-  const pb::Partition& sources = index.get_manifest().partitions(0);
-  const double mean_count = static_cast<double>(storage::count_records(sources)) / std::max(1, sources.files_size());
-  const double row_count = std::max(1.0, kRowsInFlight * record_count / std::max(1.0, mean_count));
+  const pb::Manifest& sources = index.get_manifest();
+  double size = 0;
+  for (const pb::CopyTask::File* file : files)
+    size += static_cast<double>(storage::get_stored_size(file->source(), sources.header().record_size()));
+  const double mean_size =
+      static_cast<double>(storage::sum_stored_sizes(sources)) / std::max(1, sources.partitions(0).files_size());
+  const double row_count = std::max(1.0, kRowsInFlight * size / std::max(1.0, mean_size));
   const auto row_bytes = static_cast<double>(storage::get_useful_rebuild_bytes(index.get_unit_size()));
   return std::max(static_cast<std::size_t>(row_count * row_bytes), kMinRebuildBytes);
 }

@@ -39,12 +39,13 @@ void check_disk_files(TaskRun& run, const std::vector<pb::DataFile>& files, cons
   }
   for (const auto& [file, size] : sizes) {
     try {
-      const storage::ReplicaReader reader(*run.get_context().storage.store,
-                                          {run.get_spec().dataset_id(), file->id(), /*record_size=*/1, size},
-                                          file->replicas(0));
+      const storage::ReplicaReader reader(
+          *run.get_context().storage.store,
+          {.dataset_id = run.get_spec().dataset_id(), .file_id = file->id(), .stored_size = size}, file->replicas(0));
       for (std::uint64_t offset = 0; offset < size; offset += kCheckReadSize) {
         Buffer buffer = storage::allocate_heap_buffer(storage::get_read_capacity(kCheckReadSize));
-        reader.read(offset, std::min<std::uint64_t>(kCheckReadSize, size - offset), std::move(buffer)).wait(stop);
+        reader.read_bytes({offset, std::min<std::uint64_t>(kCheckReadSize, size - offset)}, std::move(buffer))
+            .wait(stop);
       }
     } catch (const storage::BadReplicaError& error) {
       run.add_file_failure(file->id(), error);

@@ -44,8 +44,7 @@ class UnitReader {
         sender_(sender),
         layout_unit_counts_(layout_unit_counts),
         stop_(stop),
-        unit_record_count_(sender.get_plan().unit_record_count()),
-        unit_bytes_(unit_record_count_ * run.get_spec().record_size()),
+        unit_bytes_(sender.get_plan().unit_record_count() * run.get_spec().record_size()),
         max_unit_count_(
             std::max<std::size_t>(1, std::min(kMaxReadBytes, memory_bytes / kBuffersPerDisk) / unit_bytes_)),
         pool_(std::make_shared<BufferPool>(
@@ -67,8 +66,8 @@ class UnitReader {
  private:
   void send_file(const pb::SendParityTask::File& entry) {
     const pb::DataFile& file = entry.file();
-    const storage::ReplicaReader reader(*run_.get_context().storage.store,
-                                        run_.get_file_info(file.id(), file.record_count()), file.replicas().at(0));
+    const storage::DataFileInfo info = run_.get_file_info(file);
+    const storage::ReplicaReader reader(*run_.get_context().storage.store, info, file.replicas().at(0));
     // With the index of their first unit.
     std::deque<std::pair<std::uint32_t, storage::PendingRead>> reads;
     std::span<const std::uint32_t> unit_indexes(entry.unit_indexes().data(), entry.unit_indexes_size());
@@ -82,9 +81,9 @@ class UnitReader {
       while (count < std::min(max_unit_count_, unit_indexes.size()) && unit_indexes[count] == unit_indexes[0] + count) {
         ++count;
       }
-      const std::uint64_t first_record = unit_indexes[0] * unit_record_count_;
-      const std::uint64_t record_count = std::min(count * unit_record_count_, file.record_count() - first_record);
-      reads.emplace_back(unit_indexes[0], reader.read(first_record, record_count, pool_->acquire(stop_)));
+      const std::uint64_t offset = unit_indexes[0] * unit_bytes_;
+      const std::uint64_t size = std::min(count * unit_bytes_, info.get_stored_size() - offset);
+      reads.emplace_back(unit_indexes[0], reader.read_bytes({offset, size}, pool_->acquire(stop_)));
       unit_indexes = unit_indexes.subspan(count);
     }
   }
@@ -107,7 +106,6 @@ class UnitReader {
   storage::ParitySender& sender_;
   const std::span<const std::uint64_t> layout_unit_counts_;
   const std::stop_token stop_;
-  const std::uint64_t unit_record_count_;
   const std::size_t unit_bytes_;
   // In one read.
   const std::size_t max_unit_count_;

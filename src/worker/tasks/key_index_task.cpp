@@ -29,7 +29,7 @@ void run_key_index_task(TaskRun& run, const std::stop_token& stop) {
     for (const pb::KeyIndex& index : partition.key_indexes()) {
       const pb::DataFile& file = index.file();
       writes.write_file(
-          run.get_file_info(file.id(), file.record_count()), /*worker=*/"", file.replicas().at(0).disk_index(),
+          run.get_file_info(file), /*worker=*/"", file.replicas().at(0).disk_index(),
           [&](storage::FileWriter& writer, pb::FileResult&) { encode_index(run, partition, index, writer, stop); });
     }
   }

@@ -27,6 +27,9 @@ class TaskRun {
   storage::DataFileInfo get_file_info(std::uint64_t file_id, std::uint64_t record_count) const {
     return {spec_.dataset_id(), file_id, spec_.record_size(), record_count};
   }
+  storage::DataFileInfo get_file_info(const pb::DataFile& file) const {
+    return storage::make_file_info(spec_.dataset_id(), file.id(), spec_.record_size(), file);
+  }
 
   // Returns the buffer memory for each of `stream_count` concurrent readers or writers.
   std::size_t get_stream_memory_bytes(std::size_t stream_count, std::size_t max_bytes = 32 * kMiB) const;

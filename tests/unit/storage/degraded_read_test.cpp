@@ -9,6 +9,7 @@
 #include "storage/parity/codec.h"
 #include "storage/parity/piece_rebuild.h"
 #include "storage/parity/scrub.h"
+#include "storage/partition/extent_reader.h"
 #include "storage/storage_fixture.h"
 
 namespace pipesort::storage {
@@ -19,6 +20,8 @@ struct Layout {
   std::size_t record_size;
   std::uint64_t unit_record_count;
   std::uint64_t seed;
+  // The size of a data file is unrelated to its record count.
+  bool has_arbitrary_sizes = false;
 };
 
 // A dataset with one partition of a random size per node, and groups with holes and short units.
@@ -36,9 +39,12 @@ class DegradedReadTest : public StorageTest {
       pb::Partition& partition = *manifest_.add_partitions();
       for (std::uint64_t count = 1 + random_() % 2; count > 0; --count) {
         const std::uint64_t record_count = 1 + random_() % (3 * layout.unit_record_count);
-        const pb::DataFile& file = *partition.add_files() =
-            store_file(*nodes_.back(), contents_.size() + 1, make_records(layout.record_size, record_count, random_()));
-        for (std::uint32_t index = 0; index * layout.unit_record_count < record_count; ++index) {
+        std::string content = make_records(layout.record_size, record_count, random_());
+        if (layout.has_arbitrary_sizes) content.resize(1 + random_() % content.size());
+        pb::DataFile& file = *partition.add_files() = store_file(*nodes_.back(), contents_.size() + 1, content);
+        file.set_record_count(record_count);
+        if (layout.has_arbitrary_sizes) file.mutable_frames()->set_stored_size(content.size());
+        for (std::uint32_t index = 0; index < count_parity_units(file, header); ++index) {
           queue.emplace_back(file.id(), index);
         }
       }
@@ -123,6 +129,22 @@ class DegradedReadTest : public StorageTest {
       offset += buffer.size();
     }
     EXPECT_EQ(offset, expected.size());
+  }
+
+  // Reads a file from a random offset on, in a client.
+  void expect_exact_bytes(const pb::DataFile& file) {
+    StorageContext context = nodes_[0]->context;
+    context.store = nullptr;
+    const std::uint64_t offset = random_() % contents_.at(file.id()).size();
+    ExtentReader reader(context,
+                        {.dataset_id = kDatasetId,
+                         .record_size = manifest_.header().record_size(),
+                         .memory_bytes = 200 * kKiB + random_() % kMiB,
+                         .parity = create_parity_sources(context, manifest_, addresses)},
+                        file, {offset, UINT64_MAX}, addresses, {});
+    std::string bytes;
+    while (const Buffer buffer = reader.read_next({})) bytes += net::convert_to_string(buffer);
+    EXPECT_TRUE(bytes == contents_.at(file.id()).substr(offset)) << "offset=" << offset;
   }
 
   // Destroys or corrupts `count` nodes that are close enough to share groups, and calls `check` with each.
@@ -309,6 +331,17 @@ TEST_F(DegradedReadTest, SkippedColumnIsReadOnlyIfAnotherSourceFails) {
     corrupt_node(corrupt_index);
   }
   EXPECT_GT(failover_count, 0);
+}
+
+TEST_F(DegradedReadTest, FilesOfArbitrarySizesAreScrubbedAndSurviveTwoFaults) {
+  write_dataset(
+      {.node_count = 9, .record_size = 1001, .unit_record_count = 70, .seed = 8, .has_arbitrary_sizes = true});
+  EXPECT_THAT(scrub_groups(), testing::IsEmpty());
+  for (int trial = 0; trial < 12; ++trial) {
+    inject_faults(2, [&](int index) {
+      for (const pb::DataFile& file : manifest_.partitions(index).files()) expect_exact_bytes(file);
+    });
+  }
 }
 
 TEST_P(SeededLayoutTest, TwoFaultsLeaveEveryReadExactAndThreeGiveNoWrongByte) {

@@ -28,7 +28,7 @@ class BusyPeerServiceTest : public StorageTest {
   PieceRead& start_read(std::size_t disk_index, std::size_t size) {
     const pb::DataFile& file = files[disk_index];
     return reads.emplace_back(client->context, addresses.at("server"),
-                              make_read_request({kDatasetId, file.id(), 1, bytes.size()}, file.replicas(0), 0, size),
+                              make_read_request({kDatasetId, file.id(), 1, bytes.size()}, file.replicas(0), {0, size}),
                               client->arena->allocate(get_read_capacity(size)));
   }
 

@@ -46,8 +46,8 @@ class ReplicaSignatureTest : public StorageTest {
     manifest.mutable_header()->set_record_size(100);
     *manifest.add_partitions()->add_files() = file;
     sign_readable_replicas(client.identity, grant, manifest);
-    return make_read_request({kDatasetId, file.id(), 100, kRecordCount}, manifest.partitions(0).files(0).replicas(0), 0,
-                             kRecordCount);
+    return make_read_request({kDatasetId, file.id(), 100, kRecordCount}, manifest.partitions(0).files(0).replicas(0),
+                             {0, kRecordCount * 100});
   }
 
   std::string read_records(NamedClient& client, const pb::ReadFileRequest& request) const {
@@ -93,7 +93,7 @@ TEST_F(ReplicaSignatureTest, ReaderGetsOnlyWhatItsOwnLeaseNames) {
            +[](pb::ReadFileRequest& changed) { changed.mutable_replica()->clear_signature(); },
            +[](pb::ReadFileRequest& changed) { changed.set_dataset_id(kDatasetId + 1); },
            +[](pb::ReadFileRequest& changed) { changed.set_file_id(kFileId + 1); },
-           +[](pb::ReadFileRequest& changed) { changed.set_file_record_count(kRecordCount + 1); },
+           +[](pb::ReadFileRequest& changed) { changed.set_file_size(changed.file_size() + 1); },
            +[](pb::ReadFileRequest& changed) { changed.mutable_replica()->mutable_imported(); },
        }) {
     pb::ReadFileRequest changed = request;

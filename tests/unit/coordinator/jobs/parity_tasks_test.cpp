@@ -80,6 +80,17 @@ TEST_F(ParityTasksTest, FilesOfTwoLostWorkersGoToTwoDomainsOutsideTheirGroups) {
   EXPECT_EQ(plan.specs.size(), 2 * kFilesPerMember);
 }
 
+TEST_F(ParityTasksTest, RebuildIsPlannedByTheStoredSize) {
+  constexpr std::uint64_t kStoredSize = kUnitsPerFile * kUnitRecordCount * 100 - 12'345;
+  create_dataset(kMemberCount + 2);
+  for (pb::DataFile& file : *manifest_.mutable_partitions(3)->mutable_files()) {
+    file.set_record_count(3 * file.record_count());
+    file.mutable_frames()->set_stored_size(kStoredSize);
+  }
+  workers_.at("w3").is_live = false;
+  EXPECT_EQ(plan_rebuilds(make_index(), workers_, {}).byte_count, kFilesPerMember * kStoredSize);
+}
+
 TEST_F(ParityTasksTest, CorruptFileIsRebuiltOnTheWorkerOfItsPartition) {
   create_dataset(kMemberCount + 2);
   workers_.at("w3").bad_file_ids = {manifest_.partitions(3).files(0).id()};
