@@ -43,14 +43,16 @@ catalog::CatalogEntries renew_catalog(catalog::CatalogEntries entries, std::uint
     entries[make_catalog_key(kWorkerPrefix, worker.name())] = worker.SerializeAsString();
   }
   take_catalog_entries<pb::SortProgress>(entries, kSortPrefix);
-  for (pb::JobRecord& record : take_catalog_entries<pb::JobRecord>(entries, kJobPrefix)) {
+  for (auto& entry : entries) {
+    if (!entry.first.starts_with(kJobPrefix)) continue;
+    auto record = parse_catalog_entry<pb::JobRecord>(entry);
     pb::JobStatus& status = *record.mutable_status();
     if (!is_terminal_state(status.state())) {
       status.set_state(pb::JobStatus::failed);
       status.mutable_error()->set_code(static_cast<std::uint32_t>(ErrorCode::kFailed));
       status.mutable_error()->set_message("the catalog was restored from a backup in which the job was unfinished");
     }
-    entries[make_catalog_key(kJobPrefix, status.job_id())] = record.SerializeAsString();
+    entry.second = record.SerializeAsString();
   }
   return entries;
 }
