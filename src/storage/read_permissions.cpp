@@ -58,7 +58,7 @@ void ReadPermissions::admit_read(const net::ClientIdentity& client, const pb::Re
     usage_by_lease_id_.emplace(grant.lease_id(), LeaseUsage{grant, std::move(audit)});
   }
   LeaseUsage& usage = usage_by_lease_id_.at(grant.lease_id());
-  usage.unlogged_byte_count += request.record_count() * request.record_size();
+  usage.unlogged_byte_count += request.size();
   if (usage.unlogged_byte_count >= std::clamp(usage.logged_byte_count, kMinAuditByteCount, kMaxAuditByteCount)) {
     usage.log_bytes(/*is_final=*/false);
   }
