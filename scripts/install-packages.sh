@@ -4,7 +4,7 @@ set -euo pipefail
 
 declare -A packages_by_group=(
   [build]="g++ cmake ninja-build pkg-config protobuf-compiler libprotobuf-dev libssl-dev libspdlog-dev libfmt-dev
-    libasio-dev libisal-dev libhwy-dev liblz4-dev libcpp-httplib-dev libtomlplusplus-dev libcli11-dev
+    libasio-dev libisal-dev zlib1g-dev libhwy-dev liblz4-dev libcpp-httplib-dev libtomlplusplus-dev libcli11-dev
     nlohmann-json3-dev prometheus-cpp-dev libgtest-dev libgmock-dev libbenchmark-dev libfuse3-dev fuse3
     tao-pegtl-dev etcd-server"
   [bench]="fio iproute2 xfsprogs"
