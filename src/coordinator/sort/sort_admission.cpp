@@ -242,6 +242,7 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
   const pb::SortRequest request = inherit_order(submitted, get_manifest);
   SortParameters parameters{
       .inputs = resolve_sort_inputs(request, get_manifest), .key = request.key(), .unique = request.unique()};
+  parameters.schema = request.schema();
   const record::SortKeyFormat format(parameters.inputs.front().manifest->header().record_size(), parameters.key);
   parameters.partition_control = resolve_partition_control(request, format, get_manifest);
   parameters.files = list_sort_files(parameters.inputs);

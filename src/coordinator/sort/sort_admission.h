@@ -22,6 +22,8 @@ struct SortParameters {
   std::vector<SortFile> files;
   record::KeyFieldMessages key;
   pb::UniqueMode unique = pb::keep_all;
+  // Of the output. It has no fields if there is none.
+  pb::Schema schema;
   plan::SortShape shape;
   PartitionControl partition_control;
   // For predictions. Only a round can measure it.

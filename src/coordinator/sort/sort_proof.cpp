@@ -127,6 +127,7 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
   header.mutable_tally()->clear_ordinal_hash();
   header.set_has_checksum(true);
   *header.mutable_key() = parameters.key;
+  if (!parameters.schema.fields().empty()) *header.mutable_schema() = parameters.schema;
   header.set_unique(parameters.unique);
   if (dropped_tally.record_count > 0) manifest.set_input_ordinal_hash(input_tally.ordinal_hash);
   manifest.add_equivalent_ordinal_hashes(input_tally.ordinal_hash);
