@@ -216,6 +216,8 @@ void ModelWorker::run_dataset_tasks() {
     run_dataset_task(task.spec.dataset(), *task.report.mutable_dataset_result());
     task.report.set_state(pb::TaskReport::succeeded);
     run_parity_task(task);
+    if (task.spec.dataset().has_export_() && run_export_task)
+      run_export_task(task.spec.dataset().export_(), task.report);
     task.has_changed = true;
   }
 }

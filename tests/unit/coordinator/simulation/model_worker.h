@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -77,6 +78,8 @@ class ModelWorker {
   bool is_merge_slow = false;
   bool is_merge_paused = false;
   ModelLoad load;
+  // Sets the state and the result of the report. Without it, the worker has no export root.
+  std::function<void(const pb::ExportTask&, pb::TaskReport&)> run_export_task;
   // Writes fail, although no disk reports a failure.
   bool are_writes_failing = false;
   // The next merge loses one record without noticing.
