@@ -246,6 +246,10 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
   const record::SortKeyFormat format(parameters.inputs.front().manifest->header().record_size(), parameters.key);
   parameters.partition_control = resolve_partition_control(request, format, get_manifest);
   parameters.files = list_sort_files(parameters.inputs);
+  const auto is_compressed = [](const SortFile& entry) { return entry.file->has_frames(); };
+  parameters.compresses_output =
+      request.has_compress() ? request.compress()
+                             : !parameters.files.empty() && std::ranges::all_of(parameters.files, is_compressed);
   std::uint64_t record_count = 0;
   std::set<std::uint32_t> replica_counts;
   for (const SortInput& input : parameters.inputs) {

@@ -28,6 +28,7 @@ struct SortParameters {
   PartitionControl partition_control;
   // For predictions. Only a round can measure it.
   double compression_ratio = 1;
+  bool compresses_output = false;
 };
 
 // Throws InvalidInputError if the inputs do not fit each other or the key, or the request asks for more replicas than

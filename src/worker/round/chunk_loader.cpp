@@ -149,6 +149,7 @@ void ChunkLoader::fetch_chunks(const std::stop_token& stop) {
 void ChunkLoader::scan_served_bytes(const storage::ServedBytes& served) {
   if (!round_.rebuilder || !round_.has_run_store || !round_.input.holds_file(served.file_id)) return;
   const std::size_t file_index = round_.input.find_file_index(served.file_id);
+  if (round_.input.get_file(file_index).has_frames()) return;
   const std::size_t record_size = round_.spec.record_size();
   const std::uint64_t first_record = divide_rounding_up(served.offset, record_size);
   const std::uint64_t end_record = (served.offset + served.bytes.size()) / record_size;

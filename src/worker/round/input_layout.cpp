@@ -27,7 +27,7 @@ InputLayout::InputLayout(const pb::RoundSpec& spec) : spec_(spec) {
 
 storage::DataFileInfo InputLayout::get_file_info(std::size_t file_index) const {
   const pb::InputFile& file = get_file(file_index);
-  return {get_dataset(file_index).dataset_id(), file.file_id(), spec_.record_size(), file.record_count()};
+  return storage::make_file_info(get_dataset(file_index).dataset_id(), file.file_id(), spec_.record_size(), file);
 }
 
 std::size_t InputLayout::find_file_index(std::uint64_t file_id) const {

@@ -40,6 +40,7 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   spec.set_record_size(parameters.shape.record_size);
   *spec.mutable_key() = parameters.key;
   spec.set_unique(parameters.unique);
+  spec.set_compresses_output(parameters.compresses_output);
   spec.set_input_record_count(parameters.shape.record_count);
   *spec.mutable_members() = plan.members();
   spec.set_uplink_share_bytes_per_second(find_uplink_limit(list_member_workers(plan, context.get_workers())));
@@ -71,6 +72,7 @@ pb::InputFile make_input_file(const SortFile& ordinals, const pb::FilePlan& plan
   file.set_file_id(ordinals.file->id());
   file.set_input_index(ordinals.input_index);
   file.set_record_count(ordinals.file->record_count());
+  if (ordinals.file->has_frames()) *file.mutable_frames() = ordinals.file->frames();
   *file.mutable_replica() = get_replica_on(*ordinals.file, members.get_name(plan.owner_index()));
   file.set_stripe_record_count(ordinals.stripe_record_count);
   file.mutable_stripe_first_ordinals()->Add(ordinals.stripe_first_ordinals.begin(),
