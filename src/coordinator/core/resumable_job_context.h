@@ -6,7 +6,7 @@
 namespace pipesort::coordinator {
 
 // The further services that a job needs to continue its tasks under a new leader. Only sort does.
-class ResumableJobContext : public JobContext {
+class ResumableJobContext : public virtual JobContext {
  public:
   virtual const Membership& get_membership() const = 0;
   // Since the job's submission.
