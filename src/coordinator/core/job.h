@@ -56,12 +56,6 @@ class JobContext {
   virtual bool try_wait_for_input() = 0;
   // Returns the dataset that publish() would replace now, or null.
   virtual ManifestPointer find_replaced_dataset() const = 0;
-  // Pins and returns all named datasets, and then the retired ones that need a repair, each group newest first.
-  virtual std::vector<ManifestPointer> pin_all_datasets() = 0;
-  // Replaces those pins by one, and returns the current manifest. Returns null if it is no longer one of those.
-  virtual ManifestPointer pin_only_dataset(const pb::DatasetHeader& header) = 0;
-  // Returns false for a deleted dataset, and for a retired one that no copy or encoding could improve.
-  virtual bool is_repair_required(std::uint64_t dataset_id) const = 0;
 
   // Returns every dataset, also those that have lost their name but still have a reader or a job.
   virtual std::vector<ManifestPointer> list_all_datasets() const = 0;
@@ -73,12 +67,6 @@ class JobContext {
   virtual const google::protobuf::RepeatedPtrField<std::string>& get_path_prefixes() const = 0;
   virtual std::map<std::string, std::uint64_t> get_listed_file_counts() const = 0;
   virtual void commit_listed_file_counts(const std::map<std::string, std::uint64_t>& file_counts) = 0;
-  // A scrub commits each dataset that it has checked, so that it need not read it again after a failover or a
-  // preemption.
-  virtual void commit_scrubbed_dataset(std::uint64_t dataset_id) = 0;
-  virtual bool is_dataset_scrubbed(std::uint64_t dataset_id) const = 0;
-  // See DatasetTaskSpec.scrub_id. It outlasts a failover, and differs from that of an earlier job with the same ID.
-  virtual std::uint64_t get_scrub_id() const { return 0; }
 
   // The ID under which the job writes its output. Committed before start(); its files are deleted unless it is
   // published.
@@ -106,12 +94,6 @@ class JobContext {
   virtual void add_event(const std::string& kind, const std::string& message) = 0;
   // Restarts the no-progress timeout. Task reports that show an advance do so by themselves.
   virtual void record_progress() = 0;
-
-  // Commits new replica lists for a pinned dataset, and increments its placement_version. New replicas, and those in
-  // `rewritten_replicas` (worker, file ID), count as good. Throws Error unless `manifest` has the current
-  // placement_version.
-  virtual void update_placement(pb::Manifest manifest,
-                                const std::vector<std::pair<std::string, std::uint64_t>>& rewritten_replicas = {}) = 0;
 
   // The one commit path: publishes `manifest` under the request's output name, and ends the job as succeeded. Fills in
   // the header's format_version, name, dataset_id, created_unix_ms and job_id. Throws RefusedError if the name is

@@ -10,16 +10,15 @@ namespace pipesort::coordinator {
 // The dataset names in a job request.
 struct RequestNames {
   std::vector<std::string> inputs;
+  // Those inputs whose records the output contains, in input order.
+  std::vector<std::string> merged_inputs;
   bool has_output = false;
   std::string output;
   bool replaces_output = false;
   bool allows_empty_output = false;
 };
 
-// Throws as the functions of util/request_lists.h do.
+// Returns describe_job(request).names.
 RequestNames get_request_names(const pb::JobRequest& request);
-
-// Returns the name of the field that is set in `request.kind`. Throws InvalidInputError if there is none.
-std::string get_job_kind(const pb::JobRequest& request);
 
 }  // namespace pipesort::coordinator

@@ -55,7 +55,7 @@ bool move_usable_copies_to_back(pb::Manifest& manifest, const WorkerMap& workers
 
 }  // namespace
 
-DatasetRepair::DatasetRepair(JobContext& context, ManifestPointer manifest, bool should_scrub)
+DatasetRepair::DatasetRepair(RepairJobContext& context, ManifestPointer manifest, bool should_scrub)
     : context_(context),
       manifest_(std::move(manifest)),
       should_scrub_(should_scrub),

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/core/repair_job_context.h"
 #include "coordinator/jobs/rebuild_check.h"
 #include "coordinator/jobs/record_scrub.h"
 #include "coordinator/protection/parity_encoding.h"
@@ -20,7 +21,7 @@ namespace pipesort::coordinator {
 // current when the step ends. Destruction releases the tasks.
 class DatasetRepair {
  public:
-  DatasetRepair(JobContext& context, ManifestPointer manifest, bool should_scrub);
+  DatasetRepair(RepairJobContext& context, ManifestPointer manifest, bool should_scrub);
 
   // Returns false if the repair has ended already. Otherwise it calls `on_done`, which may destroy the object.
   bool start(std::function<void()> on_done);
@@ -72,7 +73,7 @@ class DatasetRepair {
   std::string describe_remaining_damage() const;
   bool has_parity() const { return manifest_->header().parity_count() > 0; }
 
-  JobContext& context_;
+  RepairJobContext& context_;
   ManifestPointer manifest_;
   const bool should_scrub_;
   TaskGroup tasks_;

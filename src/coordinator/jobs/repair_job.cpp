@@ -22,11 +22,11 @@ std::uint64_t compute_fault_fingerprint(const WorkerMap& workers) {
   return compute_fingerprint(state);
 }
 
-// Repairs one dataset after another, in the order of JobContext::pin_all_datasets(). It then visits those again that a
-// later fault may have affected, so that the outcome describes the end of the job.
+// Repairs one dataset after another, in the order of RepairJobContext::pin_all_datasets(). It then visits those again
+// that a later fault may have affected, so that the outcome describes the end of the job.
 class RepairJob final : public Job {
  public:
-  RepairJob(const pb::RepairRequest& request, JobContext& context)
+  RepairJob(const pb::RepairRequest& request, RepairJobContext& context)
       : context_(context),
         should_scrub_(request.scrub()),
         names_(request.datasets().begin(), request.datasets().end()) {}
@@ -108,7 +108,7 @@ class RepairJob final : public Job {
                 problems.front());
   }
 
-  JobContext& context_;
+  RepairJobContext& context_;
   const bool should_scrub_;
   const std::set<std::string> names_;
   std::vector<DatasetState> datasets_;
@@ -119,7 +119,7 @@ class RepairJob final : public Job {
 
 }  // namespace
 
-std::unique_ptr<Job> create_repair_job(const pb::RepairRequest& request, JobContext& context) {
+std::unique_ptr<Job> create_repair_job(const pb::RepairRequest& request, RepairJobContext& context) {
   return std::make_unique<RepairJob>(request, context);
 }
 

@@ -161,7 +161,8 @@ struct Coordinator::State {
   JobRunner* find_put_job(const std::string& job_id) const {
     JobRunner* job = queue.find_job(job_id);
     const pb::JobStatus status = job != nullptr ? job->get_record().status() : cluster.history.get_status(job_id);
-    if (!status.request().has_put()) throw InvalidInputError("job {} has kind={}, expected put", job_id, status.kind());
+    if (!describe_job(status.request()).is_upload())
+      throw InvalidInputError("job {} has kind={}, expected put", job_id, status.kind());
     if (status.has_error()) throw Error(static_cast<ErrorCode>(status.error().code()), "{}", status.error().message());
     return job;
   }
@@ -448,7 +449,7 @@ pb::ClientStatus Coordinator::revoke_client(const std::string& name, std::int64_
   std::vector<std::string> upload_ids;
   for (const auto& [job_id, job] : state_->queue.get_jobs()) {
     const pb::JobRecord& record = job->get_record();
-    if (record.status().submitted_by() == name && record.status().request().has_put() && !record.has_put_commit()) {
+    if (record.status().submitted_by() == name && job->get_descriptor().is_upload() && !record.has_put_commit()) {
       upload_ids.push_back(job_id);
     }
   }

@@ -1,6 +1,6 @@
 #include "coordinator/leader/failure_advice.h"
 
-#include "coordinator/core/job.h"
+#include "coordinator/leader/job_descriptor.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -14,10 +14,8 @@ std::string_view get_remedy(const Error& error, const pb::JobStatus& status) {
   if (has_type<InsufficientSpaceError>(error)) {
     return "free disk space: 'pipesort nodes' shows the full disks, and 'pipesort ls' the datasets to remove";
   }
-  if (has_type<ProofError>(error) && status.request().has_verify()) {
-    return "check the names and the key with its types; if they are right, create the dataset again";
-  }
   if (has_type<ProofError>(error)) {
+    if (const std::string_view advice = describe_job(status.request()).proof_advice; !advice.empty()) return advice;
     return "nothing was published; check the memory and the kernel logs of the workers, and report the error if it "
            "recurs";
   }

@@ -65,8 +65,7 @@ void JobQueue::restore_job(pb::JobRecord record, catalog::CatalogEntries& entrie
   }
   JobRunner& job = *(jobs_[job_id] = create_runner(std::move(record)));
   job.add_event("coordinator_failover", "a new leader has taken over the job");
-  const pb::JobRequest& request = job.get_request();
-  if (job.get_output_dataset_id() != 0 && !request.has_put() && !request.has_sort()) {
+  if (job.get_output_dataset_id() != 0 && job.get_descriptor().recovery == JobRecovery::kRestart) {
     restarted_job_ids_.push_back(job_id);
   }
 }
@@ -79,8 +78,7 @@ std::unique_ptr<JobRunner> JobQueue::create_runner(pb::JobRecord record) {
 void JobQueue::stage_outcome(const pb::JobRecord& ended) {
   std::map<std::string, const pb::JobRecord*> last_writers;
   for (JobRunner* job : list_by_sequence()) {
-    const pb::JobRecord* previous_writer =
-        std::exchange(last_writers[get_request_names(job->get_request()).output], &job->get_record());
+    const pb::JobRecord* previous_writer = std::exchange(last_writers[job->get_output_name()], &job->get_record());
     if (job->get_record().sequence() > ended.sequence()) job->stage_earlier_outcome(ended, previous_writer);
   }
 }
@@ -98,11 +96,12 @@ void JobQueue::check_names(const pb::JobRequest& request) const {
 }
 
 void JobQueue::check_and_bind_names(pb::JobRecord& record) const {
-  const RequestNames names = get_request_names(record.status().request());
+  const JobDescriptor descriptor = describe_job(record.status().request());
+  const RequestNames& names = descriptor.names;
   for (const std::string& input : names.inputs) validate_name("dataset name", input);
   if (names.has_output) validate_name("dataset name", names.output);
   const NameWriters writers = list_writers();
-  bind_names(cluster_.datasets, record.status().request().has_put() ? NameWriters() : writers, record);
+  bind_names(cluster_.datasets, descriptor.is_upload() ? NameWriters() : writers, record);
   check_output_generation(cluster_.datasets, record);
   if (!names.has_output || names.replaces_output) return;
   if (const pb::JobRecord* writer = writers.find_awaited_job(names.output, names)) {
@@ -217,18 +216,18 @@ std::string JobQueue::submit_job(pb::JobRequest request, const std::string& clie
 
 bool JobQueue::has_repair() const {
   return std::ranges::any_of(jobs_,
-                             [](const auto& entry) { return is_repair_without_scrub(entry.second->get_request()); });
+                             [](const auto& entry) { return entry.second->get_descriptor().restores_protection; });
 }
 
 void JobQueue::add_job(pb::JobRecord record) {
   TermState& term = cluster_.term;
   check_and_bind_names(record);
-  if (jobs_.size() >= kMaxJobCount && (!is_repair_without_scrub(record.status().request()) || has_repair())) {
+  const JobDescriptor descriptor = describe_job(record.status().request());
+  if (jobs_.size() >= kMaxJobCount && (!descriptor.restores_protection || has_repair())) {
     throw RefusedError("the queue holds max_unfinished_job_count={} jobs", kMaxJobCount);
   }
   record.set_sequence(++last_sequence_);
-  if (get_request_names(record.status().request()).has_output)
-    record.set_output_dataset_id(term.environment.generate_id());
+  if (descriptor.names.has_output) record.set_output_dataset_id(term.environment.generate_id());
   record.mutable_status()->set_phase("queued");
   record.mutable_status()->set_submitted_unix_ms(term.environment.get_unix_ms());
 
@@ -286,7 +285,7 @@ void JobQueue::update_names() {
 void JobQueue::refuse_readers_of_stalled_streams() {
   std::map<std::string, const JobRunner*> last_writers;
   for (JobRunner* job : list_by_sequence()) {
-    const std::string output = get_request_names(job->get_request()).output;
+    const std::string& output = job->get_output_name();
     for (const std::string& name : job->get_record().pending_names()) {
       const JobRunner* writer = last_writers[name];
       if (name == output || writer == nullptr || !writer->has_stalled_stream()) continue;

@@ -6,20 +6,18 @@
 
 #include "coordinator/core/cluster_state.h"
 #include "coordinator/core/job_usage.h"
+#include "coordinator/core/repair_job_context.h"
 #include "coordinator/core/resumable_job_context.h"
-#include "coordinator/health/slowdown_log.h"
+#include "coordinator/leader/dataset_pins.h"
+#include "coordinator/leader/job_descriptor.h"
+#include "coordinator/leader/job_reporter.h"
 #include "coordinator/leader/name_order.h"
+#include "coordinator/leader/space_admission.h"
 
 namespace pipesort::coordinator {
 
-// How much longer the jobs ahead of a queued job are expected to take.
-struct QueueWait {
-  double seconds = 0;
-  bool is_lower_bound = false;
-};
-
 // Takes one job from the queue to its committed terminal state, and gives it its context.
-class JobRunner final : public ResumableJobContext {
+class JobRunner final : public ResumableJobContext, public RepairJobContext {
  public:
   // Gets the record of a job that has published its output or has failed, before the commit of that outcome.
   using OutcomeCallback = std::function<void(const pb::JobRecord&)>;
@@ -30,6 +28,9 @@ class JobRunner final : public ResumableJobContext {
 
   const pb::JobRecord& get_record() const { return record_; }
   const pb::JobRequest& get_request() const { return record_.status().request(); }
+  const JobDescriptor& get_descriptor() const { return descriptor_; }
+  // Empty if the job writes no dataset.
+  const std::string& get_output_name() const { return descriptor_.names.output; }
   bool is_running() const { return record_.status().state() == pb::JobStatus::running; }
   bool is_finished() const { return is_terminal_state(record_.status().state()); }
   pb::JobStatus get_status(const QueueWait& wait = {}) const;
@@ -43,22 +44,21 @@ class JobRunner final : public ResumableJobContext {
   }
   bool has_main_pool() const { return is_running() && budget_.pool() == pb::MemoryBudget::main; }
   bool is_waiting_for_budget() const;
-  // Whether this is an export whose input is unavailable, and has a holder that has been down for less than
-  // input_wait_timeout. It waits in the queue, because a running export would exclude other exports and imports.
-  bool is_waiting_for_input() const;
-  // Returns the result of choose_reserve_budget(), which is kept while `reserve_bytes` and the inputs stay the same.
+  // See JobDescriptor::waits_for_input_in_queue.
+  bool is_waiting_for_input() const { return descriptor_.waits_for_input_in_queue && pins_.may_holder_return(); }
+  // Returns the result of JobDescriptor::choose_reserve_budget, cached while `reserve_bytes` and the inputs are the
+  // same.
   std::optional<std::size_t> get_reserve_demand(std::size_t reserve_bytes) const;
   // Starts or continues a job that is waiting for a budget. It gives the budget back if start() leaves it queued.
   // A job that starts must also fit beside `claimed_space`, which jobs ahead of it are waiting for.
   void grant_budget(const pb::MemoryBudget& budget, bool may_wait_for_space, const SpaceLedger& claimed_space);
-  // Whether the latest start has left the job queued because of the reservations or the claims of other jobs.
-  bool is_waiting_for_space() const { return is_waiting_for_space_; }
-  // Whether the latest start has left the job queued until puts have deleted their second replicas.
-  bool is_waiting_for_release() const { return is_waiting_for_release_; }
-  // Makes the next start also wait for the deletions that begin until then.
-  void restart_deletion_wait() { shortage_seconds_.reset(); }
-  // What the job has last tried to reserve.
-  const SpaceRequirement& get_required_space() const { return required_space_; }
+  JobWait get_wait() const { return wait_; }
+  bool is_waiting_for_space() const { return wait_ == JobWait::kReservedSpace; }
+  // See SpaceAdmission.
+  void restart_deletion_wait() { space_admission_.restart_deletion_wait(); }
+  const SpaceRequirement& get_required_space() const { return space_admission_.get_required_space(); }
+  // Whether an earlier leader has admitted this upload, and it has not reserved its space again yet.
+  bool is_resumed_upload() const { return is_resumed_upload_; }
 
   // See apply_earlier_outcome(). `previous_writer` is the previous unfinished job with the same output, or null.
   void stage_earlier_outcome(const pb::JobRecord& earlier, const pb::JobRecord* previous_writer);
@@ -84,13 +84,13 @@ class JobRunner final : public ResumableJobContext {
 
   // Takes the job's budget away. A sort first ends its round, and keeps its finished output. Other jobs are requeued.
   void preempt(const std::string& preempting_job_id);
-  bool is_suspending() const { return is_suspending_ && has_budget(); }
+  bool is_suspending() const { return wait_ == JobWait::kSuspension && has_budget(); }
   // The job has preempted another, and still waits for that budget.
   bool is_urgent() const { return is_urgent_ && is_waiting_for_budget(); }
   void mark_urgent() { is_urgent_ = true; }
   void request_requeue(const std::string& event_kind, const std::string& message);
   // The caller must call requeue(), and replace this object by one that is constructed from get_record().
-  bool needs_requeue() const { return needs_requeue_ && !is_finished(); }
+  bool needs_requeue() const { return wait_ == JobWait::kRequeue && !is_finished(); }
   // Commits the job's return to the queue, and gives up its work so far, except for the upload of a put.
   void requeue();
   // The code of `error` is kCancelled or the reason of a failure.
@@ -109,12 +109,12 @@ class JobRunner final : public ResumableJobContext {
   bool try_wait_for_input() override;
   const CoordinatorOptions& get_options() const override { return term_.options; }
   double get_seconds() const override { return term_.get_seconds(); }
-  double get_elapsed_seconds() const override;
+  double get_elapsed_seconds() const override { return reporter_.get_elapsed_seconds(); }
   std::uint64_t generate_id() override { return term_.environment.generate_id(); }
   const WorkerMap& get_workers() const override { return cluster_.membership.get_workers(); }
   void mark_worker_slow(const std::string& worker, const pb::Slowness& slowness) override {
     cluster_.membership.set_slowness(worker, slowness);
-    slowdown_log_.confirm_resource(describe_slow_worker(worker, slowness));
+    reporter_.confirm_slow_worker(worker, slowness);
   }
   const Membership& get_membership() const override { return cluster_.membership; }
   const SpaceLedger& get_space_ledger() const override { return cluster_.space; }
@@ -133,25 +133,29 @@ class JobRunner final : public ResumableJobContext {
     return {record_.listed_file_counts().begin(), record_.listed_file_counts().end()};
   }
   void commit_listed_file_counts(const std::map<std::string, std::uint64_t>& file_counts) override;
-  std::vector<ManifestPointer> pin_all_datasets() override;
-  ManifestPointer pin_only_dataset(const pb::DatasetHeader& header) override;
-  bool is_repair_required(std::uint64_t dataset_id) const override;
+  std::vector<ManifestPointer> pin_all_datasets() override { return pins_.pin_all_datasets(); }
+  ManifestPointer pin_only_dataset(const pb::DatasetHeader& header) override {
+    return pins_.pin_only_dataset(header.dataset_id());
+  }
+  bool is_repair_required(std::uint64_t dataset_id) const override { return pins_.is_repair_required(dataset_id); }
   void commit_scrubbed_dataset(std::uint64_t dataset_id) override;
   bool is_dataset_scrubbed(std::uint64_t dataset_id) const override;
   std::uint64_t get_scrub_id() const override;
   void reserve_space(const SpaceRequirement& requirement) override;
   bool try_acquire_budget() override;
   void release_budget() override;
-  void acknowledge_input_placement() override;
+  void acknowledge_input_placement() override { pins_.acknowledge_placements(); }
   TaskId start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) override;
   void add_task(TaskDefinition definition) override;
   void send_update(TaskId task_id) override { cluster_.tasks.send_update(task_id); }
   void release_task(TaskId task_id) override;
   void mark_replica_bad(const std::string& worker, std::uint64_t file_id) override;
-  void set_phase(const std::string& phase) override;
-  void add_event(const std::string& kind, const std::string& message) override;
-  void record_progress() override { progress_seconds_ = get_seconds(); }
-  void advance_progress(double elapsed_seconds, double remaining_seconds) override;
+  void set_phase(const std::string& phase) override { reporter_.set_phase(phase); }
+  void add_event(const std::string& kind, const std::string& message) override { reporter_.add_event(kind, message); }
+  void record_progress() override { reporter_.record_progress(); }
+  void advance_progress(double elapsed_seconds, double remaining_seconds) override {
+    reporter_.advance_progress(elapsed_seconds, remaining_seconds);
+  }
   void commit_progress(const pb::SortProgress& progress) override;
   void update_placement(pb::Manifest manifest,
                         const std::vector<std::pair<std::string, std::uint64_t>>& rewritten_replicas) override;
@@ -167,22 +171,20 @@ class JobRunner final : public ResumableJobContext {
   };
 
   // The cluster's utilization is attributed to the job that has the main pool.
-  bool has_chart() const { return budget_.pool() == pb::MemoryBudget::main && !get_request().has_put(); }
+  bool has_chart() const { return budget_.pool() == pb::MemoryBudget::main && !descriptor_.is_upload(); }
   void set_budget(const pb::MemoryBudget& budget);
   void wait_for_budget(const std::string& phase);
-  void pin_inputs();
-  // Returns whether a job that lacks space stays queued.
-  bool try_wait_for_space(bool may_wait_for_space);
+  void set_wait(JobWait wait) {
+    if (wait_ != JobWait::kRequeue) wait_ = wait;
+  }
+  // Whether this job reserves its space late, and a put is deleting second replicas for it.
+  bool is_awaiting_second_replicas() const;
   std::unique_ptr<Job> make_job(pb::SortProgress progress);
   // Runs code of the job. The result of catch_job_error() fails the job, and is returned.
   std::optional<Error> run_guarded(const std::function<void()>& action);
   void run_put_request(const std::function<void()>& action);
   void handle_report(const std::string& worker, const TaskCallback& callback, const pb::TaskReport& report);
   void record_prediction(const Job& job);
-  void record_slowdowns();
-  void extrapolate_remaining_time(pb::JobStatus& status) const;
-  bool is_stalled() const;
-  void add_phase_time(pb::JobStatus& status) const;
   // Releases the tasks after the commit, before any DatasetCommand staged later, and deletes a sort's progress.
   void stage_attempt_end();
   void stage_end(pb::JobStatus::State state);
@@ -191,47 +193,29 @@ class JobRunner final : public ResumableJobContext {
   TermState& term_;
   // Has the phases that have ended, the utilization as of the last stage_record(), and no nodes.
   pb::JobRecord record_;
-  // A put that an earlier leader has admitted. Its client may have written any part of its files, so its first
-  // reservation is not checked.
-  bool is_resumed_put_;
+  const JobDescriptor descriptor_;
+  // The client may have written any part of its files, so the first reservation is not checked.
+  bool is_resumed_upload_;
   bool& needs_scheduling_;
   const OutcomeCallback on_outcome_;
   pb::MemoryBudget budget_;
   mutable std::optional<ReserveDemand> reserve_demand_;
-  // Present while the running job waits for a budget: the phase in which it continues.
-  std::optional<std::string> interrupted_phase_;
+  JobWait wait_ = JobWait::kNone;
+  // During JobWait::kBudget: the phase in which the job continues.
+  std::string interrupted_phase_;
   // They start with the budget.
   std::map<TaskId, TaskDefinition> deferred_tasks_;
-  SpaceRequirement required_space_;
   // Set during a start by grant_budget().
   const SpaceLedger* claimed_space_ = nullptr;
-  bool is_waiting_for_space_ = false;
-  bool is_waiting_for_release_ = false;
-  // The latest reservation would have fitted without those of other jobs.
-  bool fits_alone_ = false;
-  // It would not fit on empty disks.
-  bool exceeds_capacity_ = false;
-  // On the job clock: since when only deletions could give the job the space that it lacks.
-  std::optional<double> shortage_seconds_;
-  // The same, but restart_deletion_wait() keeps it, so that a series of puts cannot prolong the wait.
-  std::optional<double> first_shortage_seconds_;
-  bool is_suspending_ = false;
   bool is_urgent_ = false;
-  bool needs_requeue_ = false;
   std::string staged_phase_;
-  std::vector<DatasetPin> pins_;
-  // From Dataset::acknowledge_placement(), so that the pins do not keep replicas that were replaced before them.
-  std::vector<std::shared_ptr<const std::uint64_t>> placement_versions_;
+  DatasetPins pins_{cluster_};
+  SpaceAdmission space_admission_{cluster_};
+  JobReporter reporter_{cluster_, *record_.mutable_status()};
   JobUsage usage_;
-  SlowdownLog slowdown_log_;
   // On the job clock.
-  double start_seconds_ = 0;
   double staged_seconds_ = 0;
-  double slowdown_check_seconds_ = 0;
-  double progress_seconds_ = 0;
   double allocation_seconds_ = 0;
-  // The time that advance_progress() has counted.
-  std::optional<double> active_seconds_;
   // Last, because its destructor may call this context.
   std::unique_ptr<Job> job_;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "coordinator/core/names.h"
 #include "util/numeric.h"
 
 namespace pipesort::coordinator {
@@ -14,25 +13,17 @@ constexpr double kForecastMargin = 1.25;
 // A job whose wait or duration is unknown waits for this part of the time until its deadline.
 constexpr double kUnknownWaitFraction = 0.5;
 
-bool changes_exports(const pb::JobRequest& request) {
-  return request.has_export_() || (request.has_unexport() && !request.unexport().dry_run());
+bool changes_exports(const JobRunner& job) {
+  return job.get_descriptor().has_exclusive_use(kExportDirectoriesResource);
 }
 
-bool deletes_exports(const pb::JobRequest& request) {
-  return changes_exports(request) && (request.has_unexport() || request.export_().replace() || request.retry_failed());
-}
-
-// Two repairs would change the same placements. Two export directories can be the same under different paths. A job
-// that deletes exported files first checks that no dataset has imported them.
-bool are_exclusive(const pb::JobRequest& first, const pb::JobRequest& second) {
-  return (first.has_repair() && second.has_repair()) || (changes_exports(first) && changes_exports(second)) ||
-         (first.has_import() && deletes_exports(second)) || (second.has_import() && deletes_exports(first));
+bool are_exclusive(const JobRunner& first, const JobRunner& second) {
+  return are_exclusive(first.get_descriptor(), second.get_descriptor());
 }
 
 // The result ends with a slash, or is empty for the export roots themselves.
-std::string get_export_path_prefix(const pb::JobRequest& request) {
-  const std::filesystem::path directory =
-      request.has_export_() ? request.export_().directory() : request.unexport().directory();
+std::string get_export_path_prefix(const JobRunner& job) {
+  const std::filesystem::path directory = job.get_descriptor().paths.paths.front();
   const std::string prefix = (directory / "").lexically_normal();
   return prefix == "." ? "" : prefix;
 }
@@ -65,9 +56,10 @@ bool would_miss_deadline(const pb::JobStatus& status) {
 }
 
 // A job that commits has done all of its work. A series of deadlines must not keep data unprotected.
-bool is_preemptible(const pb::JobStatus& status) {
+bool is_preemptible(const JobRunner& job) {
+  const pb::JobStatus& status = job.get_record().status();
   return status.phase() != "commit" &&
-         !(is_repair_without_scrub(status.request()) && status.counters().contains("job_preempted"));
+         !(job.get_descriptor().restores_protection && status.counters().contains("job_preempted"));
 }
 
 QueueWait get_wait_after(const pb::JobStatus& status) {
@@ -76,29 +68,23 @@ QueueWait get_wait_after(const pb::JobStatus& status) {
 
 }  // namespace
 
-bool is_repair_without_scrub(const pb::JobRequest& request) {
-  return request.has_repair() && !request.repair().scrub();
-}
-
 JobScheduler::JobScheduler(std::vector<JobRunner*> jobs, std::size_t reserve_bytes)
     : jobs_(std::move(jobs)), reserve_bytes_(reserve_bytes) {
   sort_by_rank();
 }
 
-// Data is at risk until a repair has run, so that comes
-// first, unless a job has preempted for its deadline.
+// Data is at risk until a repair has run, so that comes first, unless a job has preempted for its deadline.
 void JobScheduler::sort_by_rank() {
   const bool has_urgent_job = std::ranges::any_of(jobs_, &JobRunner::is_urgent);
   std::map<std::string, std::int32_t> waiting_ranks_by_name;
   // Of the jobs with one prefix, the earliest stands for all, because the others wait for it.
   std::map<std::string, const JobRunner*> later_jobs_by_prefix;
   for (auto job = jobs_.rbegin(); job != jobs_.rend(); ++job) {
-    const pb::JobRequest& request = (*job)->get_request();
-    std::int32_t& rank = ranks_[*job] = request.priority();
-    const auto waiting = waiting_ranks_by_name.find(get_request_names(request).output);
+    std::int32_t& rank = ranks_[*job] = (*job)->get_request().priority();
+    const auto waiting = waiting_ranks_by_name.find((*job)->get_output_name());
     if (waiting != waiting_ranks_by_name.end()) rank = std::max(rank, waiting->second);
-    if (changes_exports(request)) {
-      const std::string prefix = get_export_path_prefix(request);
+    if (changes_exports(**job)) {
+      const std::string prefix = get_export_path_prefix(**job);
       for (const auto& [later_prefix, later_job] : later_jobs_by_prefix) {
         const bool may_be_removed = later_job->get_request().has_unexport() && have_same_name(prefix, later_prefix);
         if (!may_overlap(prefix, later_prefix) && !may_be_removed) continue;
@@ -120,7 +106,7 @@ void JobScheduler::sort_by_rank() {
     }
   }
   std::ranges::stable_sort(jobs_, std::greater(), [&](const JobRunner* job) {
-    return std::pair(is_repair_without_scrub(job->get_request()) && !has_urgent_job, ranks_.at(job));
+    return std::pair(job->get_descriptor().restores_protection && !has_urgent_job, ranks_.at(job));
   });
 }
 
@@ -133,14 +119,10 @@ bool JobScheduler::needs_main_pool(const JobRunner& job) const {
 }
 
 bool JobScheduler::is_excluded(const JobRunner& job) const {
-  const auto excludes_job = [&](const JobRunner* other) {
-    return other->is_running() && are_exclusive(job.get_request(), other->get_request());
-  };
+  const auto excludes_job = [&](const JobRunner* other) { return other->is_running() && are_exclusive(job, *other); };
   // Otherwise jobs that overlap each other would keep that one from starting forever. It does not reserve the main
   // pool, because the import that excludes it may hang.
-  const auto has_precedence = [&](const JobRunner* other) {
-    return are_exclusive(job.get_request(), other->get_request());
-  };
+  const auto has_precedence = [&](const JobRunner* other) { return are_exclusive(job, *other); };
   return std::ranges::any_of(jobs_, excludes_job) || std::ranges::any_of(excluded_jobs_, has_precedence);
 }
 
@@ -152,18 +134,17 @@ bool JobScheduler::is_eligible(const JobRunner& job) const {
 bool JobScheduler::is_overtaken(const JobRunner& job) const {
   const JobRunner* const holder = find_main_holder();
   // A repair is ahead of all jobs.
-  return holder != nullptr && !holder->get_request().has_repair() &&
+  return holder != nullptr && !holder->get_descriptor().is_repair &&
          holder->get_record().sequence() > job.get_record().sequence() && ranks_.at(holder) <= ranks_.at(&job);
 }
 
 void JobScheduler::record_exclusion(const JobRunner& job) {
   // Repairs exclude only each other, so they leave gaps.
-  if (job.is_running() || job.is_finished() || job.get_request().has_repair() || is_waiting_for_earlier_job(job) ||
+  if (job.is_running() || job.is_finished() || job.get_descriptor().is_repair || is_waiting_for_earlier_job(job) ||
       job.is_waiting_for_input())
     return;
   const JobRunner* const holder = find_main_holder();
-  const bool follows_holder =
-      !is_main_blocked_ && holder != nullptr && are_exclusive(job.get_request(), holder->get_request());
+  const bool follows_holder = !is_main_blocked_ && holder != nullptr && are_exclusive(job, *holder);
   if (!job.is_waiting_for_budget() || follows_holder || is_overtaken(job) ||
       find_free_budget(job, job.get_reserve_demand(reserve_bytes_))) {
     excluded_jobs_.push_back(&job);
@@ -173,9 +154,8 @@ void JobScheduler::record_exclusion(const JobRunner& job) {
 std::size_t JobScheduler::get_free_reserve_bytes() const {
   std::size_t granted_bytes = 0;
   for (const JobRunner* job : jobs_) {
-    // A calibration would measure the other jobs.
     if (job->has_budget())
-      granted_bytes += job->get_request().has_calibrate() ? reserve_bytes_ : job->get_budget().reserve_bytes();
+      granted_bytes += job->get_descriptor().needs_all_memory ? reserve_bytes_ : job->get_budget().reserve_bytes();
   }
   return subtract_saturating(reserve_bytes_, granted_bytes);
 }
@@ -195,11 +175,11 @@ std::optional<pb::MemoryBudget> JobScheduler::find_free_budget(const JobRunner& 
   const bool fits_in_reserve = demand_bytes && !is_reserve_blocked_ && *demand_bytes <= get_free_reserve_bytes();
   const bool may_take_main = !is_main_blocked_ && find_main_holder() == nullptr &&
                              !(demand_bytes && is_large_job_waiting()) &&
-                             !(job.get_request().has_calibrate() && get_free_reserve_bytes() < reserve_bytes_);
+                             !(job.get_descriptor().needs_all_memory && get_free_reserve_bytes() < reserve_bytes_);
   if (!fits_in_reserve && !may_take_main) return std::nullopt;
   pb::MemoryBudget budget;
   // A repair is faster with more memory.
-  if (fits_in_reserve && !(may_take_main && job.get_request().has_repair())) {
+  if (fits_in_reserve && !(may_take_main && job.get_descriptor().is_repair)) {
     budget.set_pool(pb::MemoryBudget::reserve);
     budget.set_reserve_bytes(*demand_bytes);
   }
@@ -208,7 +188,7 @@ std::optional<pb::MemoryBudget> JobScheduler::find_free_budget(const JobRunner& 
 
 bool JobScheduler::move_repair_to_reserve() {
   JobRunner* const holder = find_main_holder();
-  if (holder == nullptr || !holder->get_request().has_repair() || !holder->get_reserve_demand(reserve_bytes_) ||
+  if (holder == nullptr || !holder->get_descriptor().is_repair || !holder->get_reserve_demand(reserve_bytes_) ||
       !is_large_job_waiting()) {
     return false;
   }
@@ -247,12 +227,13 @@ bool JobScheduler::schedule_jobs() {
       if (budget)
         job->grant_budget(*budget, has_space_waiter || std::ranges::any_of(jobs_, &JobRunner::is_running),
                           claimed_space);
-      if (budget && job->is_waiting_for_release()) has_changed |= grant_budgets_to_puts(*job, claimed_space);
+      if (budget && job->get_wait() == JobWait::kSecondReplicas)
+        has_changed |= grant_budgets_to_puts(*job, claimed_space);
       has_space_waiter |= job->is_waiting_for_space();
       if (job->is_waiting_for_space() || job->has_budget())
         claimed_space.restore_reservation(job->get_job_id(), job->get_required_space());
       if (job->is_waiting_for_budget()) {
-        if (changes_exports(job->get_request()) && is_overtaken(*job)) record_exclusion(*job);
+        if (changes_exports(*job) && is_overtaken(*job)) record_exclusion(*job);
         // The space belongs to jobs without a budget, which may need one to end, or may never end.
         if (job->is_waiting_for_space() && std::ranges::none_of(jobs_, &JobRunner::has_budget) &&
             std::ranges::any_of(jobs_, &JobRunner::is_running))
@@ -275,7 +256,7 @@ JobRunner* JobScheduler::choose_victim(const JobRunner& job) const {
   const std::size_t free_bytes = get_free_reserve_bytes();
   JobRunner* victim = nullptr;
   for (JobRunner* other : jobs_) {
-    if (!other->has_budget() || !is_preemptible(other->get_record().status())) continue;
+    if (!other->has_budget() || !is_preemptible(*other)) continue;
     const bool makes_room =
         demand_bytes ? free_bytes < *demand_bytes && *demand_bytes <= free_bytes + other->get_budget().reserve_bytes()
                      : other->has_main_pool();
@@ -299,7 +280,7 @@ std::map<const JobRunner*, JobRunner*> JobScheduler::find_next_jobs() const {
     }
     if (next_job == nullptr) continue;
     next_jobs[job] = next_job;
-    next_jobs_by_output.try_emplace(get_request_names(job->get_request()).output, next_job);
+    next_jobs_by_output.try_emplace(job->get_output_name(), next_job);
   }
   return next_jobs;
 }
@@ -340,8 +321,7 @@ std::map<const JobRunner*, QueueWait> JobScheduler::estimate_waits() const {
   std::map<std::string, QueueWait> waits_by_output;
   for (const JobRunner* job : jobs_) {
     if (!job->has_budget()) continue;
-    const QueueWait wait = waits_by_output[get_request_names(job->get_request()).output] =
-        get_wait_after(job->get_status());
+    const QueueWait wait = waits_by_output[job->get_output_name()] = get_wait_after(job->get_status());
     if (job->has_main_pool()) main_wait = wait;
     if (!reserve_wait || wait.seconds < reserve_wait->seconds) reserve_wait = wait;
   }
@@ -354,8 +334,7 @@ std::map<const JobRunner*, QueueWait> JobScheduler::estimate_waits() const {
     for (const std::string& name : job->get_record().pending_names()) {
       wait = std::ranges::max(wait, waits_by_output[name], {}, &QueueWait::seconds);
     }
-    const QueueWait end = waits_by_output[get_request_names(job->get_request()).output] =
-        get_wait_after(job->get_status(wait));
+    const QueueWait end = waits_by_output[job->get_output_name()] = get_wait_after(job->get_status(wait));
     if (wait.seconds == pool_wait.seconds) pool_wait = end;
   }
   return waits;

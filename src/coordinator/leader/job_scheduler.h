@@ -8,8 +8,6 @@
 
 namespace pipesort::coordinator {
 
-bool is_repair_without_scrub(const pb::JobRequest& request);
-
 // Decides which jobs run, and with which memory. It keeps no state between decisions, so construct it for each.
 //
 // A budget is granted on all workers at once, and a job that has one never waits for another, so there is no deadlock.

@@ -7,7 +7,6 @@
 #include "plan/memory_reserve.h"
 #include "storage/parity/accumulator.h"
 #include "storage/replica_reader.h"
-#include "util/request_lists.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -32,21 +31,9 @@ struct JobSize {
   }
 };
 
-JobSize get_job_size(const JobContext& context, const pb::JobStatus& status, const DatasetRegistry& datasets) {
-  const pb::JobRequest& request = status.request();
-  if (request.has_put() || request.has_import())
-    return {status.record_count() * status.record_size(), status.record_size()};
+JobSize sum_input_sizes(const JobContext& context, const std::vector<std::string>& names) {
   JobSize size;
-  if (request.has_generate()) {
-    const std::size_t requested_size = request.generate().record_size();
-    size.record_size = requested_size != 0 ? requested_size : record::kDefaultRecordSize;
-    size.byte_count = request.generate().record_count() * size.record_size;
-  } else if (request.has_repair()) {
-    for (const DatasetPin& dataset : datasets.list_named()) size.add_dataset(dataset->get_header());
-  }
-  for (const std::string& name : request.has_sort() ? list_inputs(request.sort()) : get_request_names(request).inputs) {
-    size.add_dataset(context.get_input(name)->header());
-  }
+  for (const std::string& name : names) size.add_dataset(context.get_input(name)->header());
   return size;
 }
 
@@ -62,11 +49,14 @@ std::size_t get_min_task_bytes(const JobSize& size, const WorkerMap& workers) {
                       disk_count * disk_bytes);
 }
 
-}  // namespace
-
-bool starts_without_budget(const pb::JobRequest& request) {
-  return request.has_put() || request.has_import() || request.has_unexport();
+std::optional<std::size_t> choose_budget_by_size(const BudgetQuery& query, const JobSize& size) {
+  const WorkerMap& workers = query.context.get_workers();
+  const std::size_t min_bytes = get_min_task_bytes(size, workers);
+  const bool is_small = size.byte_count <= workers.size() * (query.reserve_bytes / kReserveBytesPerDataByte);
+  return is_small && min_bytes <= query.reserve_bytes ? std::optional(min_bytes) : std::nullopt;
 }
+
+}  // namespace
 
 bool needs_budget(const pb::TaskSpec& spec) {
   const pb::DatasetTaskSpec& task = spec.dataset();
@@ -75,26 +65,43 @@ bool needs_budget(const pb::TaskSpec& spec) {
   return !task.has_list() && !task.has_discard();
 }
 
-std::optional<std::size_t> choose_reserve_budget(const JobContext& context, const pb::JobStatus& status,
-                                                 const DatasetRegistry& datasets, std::size_t reserve_bytes) {
-  const pb::JobRequest& request = status.request();
-  if (reserve_bytes == 0 || request.has_calibrate()) return std::nullopt;
+std::optional<std::size_t> choose_budget_by_inputs(const BudgetQuery& query) {
+  return choose_budget_by_size(query, sum_input_sizes(query.context, get_request_names(query.status.request()).inputs));
+}
+
+std::optional<std::size_t> choose_budget_by_status(const BudgetQuery& query) {
+  const pb::JobStatus& status = query.status;
+  return choose_budget_by_size(query, {status.record_count() * status.record_size(), status.record_size()});
+}
+
+std::optional<std::size_t> choose_budget_of_generate(const BudgetQuery& query) {
+  const pb::GenerateRequest& request = query.status.request().generate();
+  const std::size_t record_size = request.record_size() != 0 ? request.record_size() : record::kDefaultRecordSize;
+  return choose_budget_by_size(query, {request.record_count() * record_size, record_size});
+}
+
+std::optional<std::size_t> choose_budget_of_repair(const BudgetQuery& query) {
+  JobSize size;
+  for (const DatasetPin& dataset : query.datasets.list_named()) size.add_dataset(dataset->get_header());
+  const std::size_t min_bytes = get_min_task_bytes(size, query.context.get_workers());
+  if (min_bytes > query.reserve_bytes) return std::nullopt;
+  const std::size_t bytes =
+      query.reserve_bytes - std::max(plan::kMinBudgetBytes, query.reserve_bytes / kReserveBytesPerUnrepairedByte);
+  return bytes >= min_bytes ? bytes : query.reserve_bytes;
+}
+
+std::optional<std::size_t> choose_budget_of_sort(const BudgetQuery& query) {
+  const JobContext& context = query.context;
+  const pb::JobRequest& request = query.status.request();
+  const std::optional<std::size_t> min_bytes =
+      choose_budget_by_size(query, sum_input_sizes(context, get_request_names(request).merged_inputs));
+  if (!min_bytes) return std::nullopt;
   const WorkerMap& workers = context.get_workers();
-  const JobSize size = get_job_size(context, status, datasets);
-  const std::size_t min_bytes = get_min_task_bytes(size, workers);
-  if (min_bytes > reserve_bytes) return std::nullopt;
-  if (request.has_repair()) {
-    const std::size_t bytes =
-        reserve_bytes - std::max(plan::kMinBudgetBytes, reserve_bytes / kReserveBytesPerUnrepairedByte);
-    return bytes >= min_bytes ? bytes : reserve_bytes;
-  }
-  if (size.byte_count > workers.size() * (reserve_bytes / kReserveBytesPerDataByte)) return std::nullopt;
-  if (!request.has_sort()) return min_bytes;
   const std::optional<std::size_t> sort_bytes =
       choose_sort_budget(resolve_sort_parameters(request.sort(), std::bind_front(&JobContext::get_input, &context),
                                                  workers, {}, context.find_replaced_dataset()),
-                         workers, reserve_bytes);
-  return sort_bytes ? std::optional(std::max(*sort_bytes, min_bytes)) : std::nullopt;
+                         workers, query.reserve_bytes);
+  return sort_bytes ? std::optional(std::max(*sort_bytes, *min_bytes)) : std::nullopt;
 }
 
 }  // namespace pipesort::coordinator

@@ -8,15 +8,26 @@
 // What jobs and their tasks need of the workers' memory.
 namespace pipesort::coordinator {
 
-// Returns whether the job can start, and often finish, without a memory budget.
-bool starts_without_budget(const pb::JobRequest& request);
-
 // Returns whether the task allocates buffers, and so must wait until its job has a budget.
 bool needs_budget(const pb::TaskSpec& spec);
 
-// Returns the part of the workers' `reserve_bytes` in which the job of `context` runs, or nothing if it needs the main
-// pool. `status` has its request, and the size of a put or an import.
-std::optional<std::size_t> choose_reserve_budget(const JobContext& context, const pb::JobStatus& status,
-                                                 const DatasetRegistry& datasets, std::size_t reserve_bytes);
+struct BudgetQuery {
+  const JobContext& context;
+  const pb::JobStatus& status;
+  const DatasetRegistry& datasets;
+  // The reserve of each worker. It is positive.
+  std::size_t reserve_bytes = 0;
+};
+
+// The values of JobDescriptor::choose_reserve_budget. They return the part of the reserve in which the job runs, or
+// nothing if it needs the main pool.
+//
+// For a job that reads each of its input datasets once.
+std::optional<std::size_t> choose_budget_by_inputs(const BudgetQuery& query);
+// For a job that has set record_count and record_size in its status by the time it needs a budget.
+std::optional<std::size_t> choose_budget_by_status(const BudgetQuery& query);
+std::optional<std::size_t> choose_budget_of_generate(const BudgetQuery& query);
+std::optional<std::size_t> choose_budget_of_repair(const BudgetQuery& query);
+std::optional<std::size_t> choose_budget_of_sort(const BudgetQuery& query);
 
 }  // namespace pipesort::coordinator

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "coordinator/leader/job_descriptor.h"
 #include "coordinator/leader/job_identity.h"
 #include "util/attempt_id.h"
-#include "util/request_lists.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -16,19 +16,20 @@ bool is_input_name(const RequestNames& names, const std::string& name) {
 }
 
 // Whether the job's output has the records of the generation that it replaces, and not only its partition bounds.
-bool is_in_place_sort(const pb::JobRequest& request) {
-  return request.has_sort() && std::ranges::count(list_inputs(request.sort()), request.sort().output()) > 0;
+bool is_in_place_merge(const pb::JobRequest& request) {
+  const RequestNames names = get_request_names(request);
+  return std::ranges::count(names.merged_inputs, names.output) > 0;
 }
 
 bool is_awaited_writer(const pb::JobRecord& writer, const std::string& name, const RequestNames& names) {
-  return !writer.status().request().has_put() ||
+  return !describe_job(writer.status().request()).is_upload() ||
          (is_input_name(names, name) && !(name == names.output && has_open_stream(writer)));
 }
 
 // A merge into a history does not depend on the success of the merges before it.
 bool is_required_writer(const pb::JobRecord& writer, const std::string& name, const RequestNames& names) {
   return is_awaited_writer(writer, name, names) &&
-         !(name == names.output && is_in_place_sort(writer.status().request()));
+         !(name == names.output && is_in_place_merge(writer.status().request()));
 }
 
 void bind_name(const RequestNames& names, const std::string& name, std::uint64_t dataset_id, pb::JobRecord& record) {
@@ -100,7 +101,8 @@ const pb::JobRecord* NameWriters::find_required_job(const std::string& name, con
 
 bool NameWriters::may_change_record_size(const std::string& name) const {
   const auto [begin, end] = records_.equal_range(name);
-  return !std::all_of(begin, end, [](const auto& entry) { return is_in_place_sort(entry.second->status().request()); });
+  return !std::all_of(begin, end,
+                      [](const auto& entry) { return is_in_place_merge(entry.second->status().request()); });
 }
 
 bool has_open_stream(const pb::JobRecord& record) {
@@ -165,7 +167,7 @@ void migrate_bindings(const DatasetRegistry& datasets, const JobHistory& history
   record.set_has_current_bindings(true);
   const RequestNames names = get_record_names(record);
   std::vector<std::string> unbound_names(record.pending_names().begin(), record.pending_names().end());
-  if (record.status().request().has_put()) unbound_names.push_back(names.output);
+  if (describe_job(record.status().request()).is_upload()) unbound_names.push_back(names.output);
   for (const std::string& name : unbound_names) {
     if (!datasets.has_name(name)) continue;
     const DatasetPin current = datasets.get_by_name(name);
@@ -226,8 +228,9 @@ void check_output_generation(const DatasetRegistry& datasets, const pb::JobRecor
 
 std::set<std::string> list_contained_job_ids(const DatasetRegistry& datasets, const pb::JobRecord& record) {
   std::set<std::string> job_ids;
-  if (!record.status().request().has_sort()) return job_ids;
-  for (const std::string& name : list_inputs(record.status().request().sort())) {
+  const RequestNames names = get_record_names(record);
+  if (names.merged_inputs.empty()) return job_ids;
+  for (const std::string& name : names.merged_inputs) {
     const auto manifest = datasets.find_by_id(record.input_dataset_ids().at(name))->get_manifest();
     job_ids.insert(manifest->contained_job_ids().begin(), manifest->contained_job_ids().end());
     if (has_unlisted_sort_id(manifest->header())) job_ids.insert(manifest->header().job_id());
@@ -238,26 +241,27 @@ std::set<std::string> list_contained_job_ids(const DatasetRegistry& datasets, co
   for (const std::uint32_t number : record.earlier_attempt_numbers())
     job_ids.insert(make_attempt_entry(make_attempt_id(get_requested_job_id(record), number), record));
   // The output of a repetition also stands for the other IDs under which its command has run.
-  if (const std::string& name = record.status().request().sort().output(); datasets.has_name(name))
+  if (const std::string& name = names.output; datasets.has_name(name))
     job_ids.merge(list_repeated_job_ids(*datasets.get_by_name(name)->get_manifest(), record));
   return job_ids;
 }
 
 void refuse_contained_job(const DatasetRegistry& datasets, const pb::JobRecord& record) {
-  if (!record.status().request().has_sort()) return;
+  const RequestNames names = get_record_names(record);
+  if (names.merged_inputs.empty()) return;
   const std::string& job_id = get_requested_job_id(record);
   const auto contains_records = [&](const pb::Manifest& manifest) {
     return contains_job(manifest, job_id) || contains_job(manifest, make_attempt_entry(job_id, record)) ||
            (has_unlisted_sort_id(manifest.header()) && manifest.header().job_id() == job_id);
   };
-  const std::vector<std::string> inputs = list_inputs(record.status().request().sort());
+  const std::vector<std::string>& inputs = names.merged_inputs;
   for (const std::string& name : inputs) {
     const auto input = datasets.find_by_id(record.input_dataset_ids().at(name))->get_manifest();
     if (inputs.size() == 1 || !contains_records(*input)) continue;
     throw RefusedError("input {} already contains the records of job_id={}; another merge needs a new job_id", name,
                        job_id);
   }
-  const std::string& name = record.status().request().sort().output();
+  const std::string& name = names.output;
   if (!datasets.has_name(name) || std::ranges::count(inputs, name) > 0) return;
   const auto output = datasets.get_by_name(name)->get_manifest();
   if (!contains_records(*output) || output->header().job_id() == job_id || is_written_by_attempt(*output, record) ||

@@ -1,20 +1,13 @@
 #include "coordinator/server/access_policy.h"
 
 #include <filesystem>
-#include <set>
 
-#include "coordinator/core/names.h"
+#include "coordinator/leader/job_descriptor.h"
 #include "proto/api_server.pb.h"
 #include "util/json.h"
-#include "util/request_lists.h"
 
 namespace pipesort::coordinator {
 namespace {
-
-void check_path_permission(const net::ClientIdentity& client, net::Access access, std::string_view subject,
-                           const std::filesystem::path& path) {
-  client.require_access(access, subject, path.lexically_normal().string());
-}
 
 void check_input_permission(const net::ClientIdentity& client, const pb::JobRequest& request) {
   const RequestNames names = get_request_names(request);
@@ -80,24 +73,16 @@ RoutePolicy get_route_policy(const Route& route) {
 }
 
 void check_job_permission(const net::ClientIdentity& client, const pb::JobRequest& request) {
-  static const std::set<std::string> kWriterKinds = {"sort",   "generate", "put",     "import",
-                                                     "verify", "export",   "unexport"};
-  const std::string kind = get_job_kind(request);
-  client.require_role(kWriterKinds.contains(kind) ? kWriter : kAdministrator, "a job of kind=" + kind);
+  const JobDescriptor job = describe_job(request);
+  client.require_role(job.required_role, "a job of kind=" + get_job_kind(request));
   if (const std::optional<std::int32_t> limit = client.limits.max_priority; limit && request.priority() > *limit) {
     throw net::PermissionError("the job has priority={}, but the token of client {} has max_priority={}",
                                request.priority(), client.name, *limit);
   }
   check_input_permission(client, request);
-  using enum net::Access;
-  if (const RequestNames names = get_request_names(request); names.has_output) {
-    client.require_access(kWrite, "dataset", names.output);
-  }
-  if (request.has_export_()) check_path_permission(client, kWrite, "export", request.export_().directory());
-  if (request.has_unexport()) check_path_permission(client, kWrite, "export", request.unexport().directory());
-  if (!request.has_import()) return;
-  // Otherwise the client could import the files of a dataset that it may not read.
-  for (const std::string& glob : list_globs(request.import())) check_path_permission(client, kRead, "the files", glob);
+  if (job.names.has_output) client.require_access(net::Access::kWrite, "dataset", job.names.output);
+  for (const std::filesystem::path path : job.paths.paths)
+    client.require_access(job.paths.access, job.paths.subject, path.lexically_normal().string());
 }
 
 void check_plan_permission(const net::ClientIdentity& client, const pb::JobRequest& request) {

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "coordinator/leader/job_descriptor.h"
 #include "coordinator/leader/result_checker.h"
 #include "coordinator/server/access_policy.h"
 #include "coordinator/server/dataset_layout.h"
@@ -140,7 +141,7 @@ HttpResponse submit_job(LeaderState& state, JobWaiter& waiter, const HttpRequest
   const auto job = parse_json<pb::JobRequest>(request.body);
   check_job_permission(request.client, job);
   state.check_imports(ImportCheckScope::kSuspectWorkers);
-  const net::Access path_access = job.has_import() ? net::Access::kRead : net::Access::kWrite;
+  const net::Access path_access = describe_job(job).paths.access;
   const std::string job_id =
       waiter.submit_job(job, request.client.name, request.client.limits.list_prefixes(path_access));
   request.audit.add_field("job_id", job_id);

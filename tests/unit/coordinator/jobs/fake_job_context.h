@@ -7,7 +7,6 @@
 #include <set>
 #include <string>
 
-#include "coordinator/core/job.h"
 #include "coordinator/jobs/create_job.h"
 #include "record/tally.h"
 
@@ -19,9 +18,14 @@ inline auto throws_error(ErrorCode code, const std::string& text) {
                                                testing::Property(&Error::what, testing::HasSubstr(text))));
 }
 
+class FakeJobContext;
+
+// Creates a generate, put, import, verify or repair job.
+inline std::unique_ptr<Job> create_job(const pb::JobRequest& request, FakeJobContext& context);
+
 // A JobContext whose workers, named w0, w1 and so on, carry out generate, copy and confirm tasks on a set of file IDs,
 // and answer other tasks with `answer_task`.
-class FakeJobContext final : public JobContext {
+class FakeJobContext final : public RepairJobContext {
  public:
   static constexpr std::size_t kDiskCount = 4;
   using ReplicaId = std::pair<std::string, std::uint64_t>;
@@ -109,6 +113,7 @@ class FakeJobContext final : public JobContext {
   bool is_dataset_scrubbed(std::uint64_t dataset_id) const override {
     return scrubbed_dataset_ids_.contains(dataset_id);
   }
+  std::uint64_t get_scrub_id() const override { return 0; }
   std::uint64_t get_output_dataset_id() const override { return 1; }
   const SpaceLedger& get_space_ledger() const override { return ledger_; }
   void reserve_space(const SpaceRequirement& requirement) override { reservation = requirement; }
@@ -202,6 +207,14 @@ class FakeJobContext final : public JobContext {
   std::map<TaskId, Task> tasks_;
   std::set<std::uint64_t> scrubbed_dataset_ids_;
 };
+
+inline std::unique_ptr<Job> create_job(const pb::JobRequest& request, FakeJobContext& context) {
+  if (request.has_put()) return create_put_job(request.put(), context);
+  if (request.has_import()) return create_import_job(request.import(), context);
+  if (request.has_verify()) return create_verify_job(request.verify(), context);
+  if (request.has_repair()) return create_repair_job(request.repair(), context);
+  return create_generate_job(request.generate(), context);
+}
 
 // Expects that each file has exactly `replica_count` replicas, all readable and on distinct workers.
 inline void expect_replicated(const FakeJobContext& context, const pb::Manifest& manifest, int replica_count) {
