@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "plan/profiles.h"
+#include "record/schema/schema.h"
 #include "record/sort_key.h"
 #include "util/error.h"
 #include "util/hex.h"
@@ -83,28 +84,23 @@ pb::KeyField parse_key_field(const std::string& text) {
   bool blanks_first = take_suffix(":blanks-first");
   const bool descending = !take_suffix(":asc") && take_suffix(":desc");
   blanks_first = blanks_first || take_suffix(":blanks-first");
-  std::optional<record::KeyType> type = pb::KeyField::bytes;
-  if (std::ranges::count(range, ':') == 2) {
-    type = record::find_key_type(range.substr(range.rfind(':') + 1));
-    range = range.substr(0, range.rfind(':'));
-  }
-  const std::size_t separator = range.find(':');
-  const auto offset = convert_number<std::uint32_t>(range.substr(0, separator));
-  const auto length = convert_number<std::uint32_t>(range.substr(separator + 1));
-  if (separator == std::string_view::npos || !offset || !length || *length == 0) {
-    throw InvalidInputError("'{}' is not OFFSET:LENGTH[:TYPE][:desc] with a LENGTH of at least 1, such as 0:10", text);
-  }
-  if (!type) {
-    throw InvalidInputError("'{}' is not OFFSET:LENGTH[:TYPE][:desc] with one of the types {}", text,
-                            fmt::join(record::list_key_type_names(), ", "));
-  }
   pb::KeyField field;
-  field.set_offset(*offset);
-  field.set_length(*length);
   field.set_descending(descending);
-  field.set_type(*type);
   field.set_blanks_first(blanks_first);
-  return field;
+  if (record::is_field_name(range)) {
+    field.set_name(parse_utf8_string(std::string(range)));
+    return field;
+  }
+  try {
+    const pb::SchemaField position = record::parse_field_position(range);
+    if (position.type() == pb::SchemaField::zoned_leading) throw InvalidInputError("that type cannot be a key");
+    field.set_offset(position.offset());
+    field.set_length(position.length());
+    field.set_type(record::get_key_field(position).type);
+    return field;
+  } catch (const InvalidInputError& error) {
+    throw InvalidInputError("'{}' is not OFFSET:LENGTH[:TYPE][:desc]: {}", text, error.what());
+  }
 }
 
 pb::UniqueMode parse_unique_mode(const std::string& text) {

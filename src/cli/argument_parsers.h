@@ -23,7 +23,7 @@ std::uint32_t parse_record_size(const std::string& text);
 std::uint32_t parse_replica_count(const std::string& text);
 std::uint32_t parse_thread_count(const std::string& text);
 
-// Parses OFFSET:LENGTH, followed by an optional :TYPE and an optional :asc or :desc.
+// Parses a name or OFFSET:LENGTH[:TYPE], followed by an optional :asc or :desc, and :blanks-first.
 pb::KeyField parse_key_field(const std::string& text);
 
 // Parses first or last.

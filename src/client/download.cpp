@@ -14,11 +14,14 @@
 #include "client/reorder_buffer.h"
 #include "client/transfer.h"
 #include "io/file.h"
+#include "record/key_values.h"
+#include "record/schema/schema.h"
 #include "storage/files/manifest_layout.h"
 #include "storage/partition/partition_reader.h"
 #include "storage/piece_read.h"
 #include "util/concurrency/mutex.h"
 #include "util/concurrency/parallel.h"
+#include "util/cpu_count.h"
 
 namespace pipesort::client {
 namespace {
@@ -28,6 +31,7 @@ constexpr std::size_t kMaxStreamCount = 64;
 constexpr std::size_t kSingleDiskReaderBytes = 16 * kMiB;
 constexpr std::size_t kLookupReaderBytes = 32 * kMaxFetchBytes;
 constexpr std::size_t kReadAheadStripesPerFile = 2;
+constexpr std::size_t kMaxFormatThreadCount = 8;
 // The rest of the arena absorbs fragmentation.
 constexpr std::size_t kTotalReaderMemoryBytes = kTransferMemoryBytes * 3 / 4;
 
@@ -52,22 +56,32 @@ void refuse_imported_output(ApiClient& api, const std::string& path, const std::
                      name.empty() ? "another client's dataset" : "dataset " + name);
 }
 
+bool selects_all_records(const DownloadOptions& options) {
+  return !options.partition_index && !options.key_lines && options.query == KeyQuery();
+}
+
 class Downloader {
  public:
-  Downloader(Transfer& transfer, PinnedDataset& dataset, const DownloadOutput& output)
-      : transfer_(transfer), dataset_(dataset), manifest_(dataset.get_manifest()), output_(output) {}
+  // Records go to `sink` in order, or if that is null, directly to `output`, which must then be seekable.
+  Downloader(Transfer& transfer, PinnedDataset& dataset, const pb::DatasetHeader& header, const DownloadOutput& output,
+             record::RecordSink* sink)
+      : transfer_(transfer),
+        dataset_(dataset),
+        manifest_(dataset.get_manifest()),
+        header_(header),
+        output_(output),
+        sink_(sink) {}
 
   void download(const DownloadOptions& options, const std::stop_token& stop) {
     avoids_unreachable_holders_ = true;
     select_ranges(options, stop);
     avoids_unreachable_holders_ = options.key_lines.has_value();
     transfer_.set_total_bytes(output_offsets_.back());
-    if (!ranges_.empty()) output_.is_seekable() ? download_to_file(stop) : download_to_stream(stop);
-    const pb::DatasetHeader& header = manifest_.header();
-    const bool is_whole = !options.partition_index && !options.key_lines && options.query == KeyQuery();
-    if (is_whole && header.has_checksum()) {
-      verify_checksum("dataset " + header.name(), transfer_.get_tally(), header.tally());
+    if (!ranges_.empty()) sink_ == nullptr ? download_to_file(stop) : download_to_stream(stop);
+    if (selects_all_records(options) && header_.has_checksum()) {
+      verify_checksum("dataset " + header_.name(), transfer_.get_tally(), header_.tally());
     }
+    if (sink_ != nullptr) sink_->finish();
   }
 
  private:
@@ -120,7 +134,7 @@ class Downloader {
       };
       read_with_retries(search_sources, position, stop);
     };
-    for (auto& [range, content] : select_records(manifest_, options, run_search, stop)) {
+    for (auto& [range, content] : select_records(manifest_, header_, options, run_search, stop)) {
       ranges_.push_back(range);
       range_contents_.push_back(std::move(content));
       output_offsets_.push_back(output_offsets_.back() + range.record_count * manifest_.header().record_size());
@@ -148,7 +162,7 @@ class Downloader {
     }
     const ReadSchedule::Options options = choose_schedule_options(sections.size());
     const ReadSchedule schedule(sizes, options);
-    ReorderBuffer reorder_buffer(options.shared_bytes, std::bind_front(&DownloadOutput::write, &output_));
+    ReorderBuffer reorder_buffer(options.shared_bytes, [this](std::uint64_t, Bytes records) { sink_->write(records); });
     const auto write = [&](std::size_t index, std::uint64_t offset, Bytes bytes, const std::stop_token& stream_stop) {
       const std::uint64_t remaining_bytes = sections[index].output_offset + sizes[index] - offset - bytes.size();
       const Section& required_section = sections[schedule.find_required_section(index, remaining_bytes)];
@@ -271,7 +285,10 @@ class Downloader {
   bool avoids_unreachable_holders_ = false;
   // Its placement may be outdated.
   const pb::Manifest& manifest_;
+  // That of the manifest, with the schema that the options select.
+  const pb::DatasetHeader& header_;
   const DownloadOutput& output_;
+  record::RecordSink* const sink_;
   std::vector<RecordRange> ranges_;
   // For each range: its records if the search has read them, and otherwise nothing.
   std::vector<std::string> range_contents_;
@@ -293,12 +310,21 @@ record::Tally download_dataset(ApiClient& api, net::Transport& transport, const 
   };
   transfer.start(dataset.get_manifest().header().record_size(), on_progress);
   std::unique_ptr<DownloadOutput> output;
+  pb::DatasetHeader header = dataset.get_manifest().header();
+  if (const auto schema = options.load_schema ? options.load_schema(header.record_size()) : std::nullopt)
+    *header.mutable_schema() = *schema;
+  const std::unique_ptr<record::RecordSink> sink = record::create_record_sink(
+      options.format, record::get_schema(header), std::min(get_cpu_count(), kMaxFormatThreadCount),
+      [&output, offset = std::uint64_t{0}](Bytes bytes) mutable {
+        output->write(std::exchange(offset, offset + bytes.size()), bytes);
+      });
   const auto download = [&](const std::stop_token& work_stop) {
     // Opening a FIFO waits for its reader, so the lease must be renewed meanwhile.
     output = std::make_unique<DownloadOutput>(options.output_path);
     // A lookup that finds nothing is reported too.
     dataset.record_read(/*local_user=*/"", /*byte_count=*/0);
-    Downloader(transfer, dataset, *output).download(options, work_stop);
+    const bool needs_sink = !output->is_seekable() || options.format != record::OutputFormat::kRecords;
+    Downloader(transfer, dataset, header, *output, needs_sink ? sink.get() : nullptr).download(options, work_stop);
   };
   try {
     run_with_keep_alive(
@@ -306,6 +332,9 @@ record::Tally download_dataset(ApiClient& api, net::Transport& transport, const 
         [&](const std::stop_token& call_stop) { dataset.get_sources()->lease->renew(call_stop); }, stop);
   } catch (const storage::RemoteReplicaError& error) {
     throw Error(ErrorCode::kFailed, "{}", error.what());
+  } catch (const record::InvalidKeyError& error) {
+    throw InvalidInputError("dataset {}: record_index={}{} {}", header.name(), error.get_ordinal(),
+                            selects_all_records(options) ? "" : " of the selected records", error.what());
   }
   // The records may have left the workers before these learned of a revocation.
   dataset.get_sources()->lease->release();

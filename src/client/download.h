@@ -7,6 +7,7 @@
 #include <string>
 
 #include "client/key_range.h"
+#include "record/schema/record_sink.h"
 #include "record/tally.h"
 
 namespace pipesort::net {
@@ -33,6 +34,9 @@ struct DownloadOptions {
   KeyQuery query;
   // Instead of the values of `query`: one key on each line, with tabs between its fields.
   std::optional<std::string> key_lines;
+  record::OutputFormat format = record::OutputFormat::kRecords;
+  // If set, it may return a schema to use instead of the dataset's.
+  std::function<std::optional<pb::Schema>(std::uint32_t record_size)> load_schema;
   // If set, it is called on one thread at a time.
   std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)> on_progress;
   // If set, it is called once if any of `key_lines` matches no record.

@@ -7,34 +7,13 @@
 #include <unordered_set>
 
 #include "util/error.h"
+#include "util/utf16.h"
 #include "util/utf8.h"
 
 namespace pipesort::client {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kDigits = "0123456789";
-
-std::string convert_utf16(std::string_view bytes) {
-  constexpr std::size_t kMaxBytesPerUnit = 3;
-  const std::size_t high_index = bytes.starts_with("\xFF") ? 1 : 0;
-  std::u16string units;
-  for (std::size_t offset = 0; offset + 1 < bytes.size(); offset += 2) {
-    units += static_cast<char16_t>(static_cast<unsigned char>(bytes[offset + high_index]) << 8 |
-                                   static_cast<unsigned char>(bytes[offset + 1 - high_index]));
-  }
-  std::u8string text(units.size() * kMaxBytesPerUnit, 0);
-  std::mbstate_t state{};
-  const char16_t* units_end = nullptr;
-  char8_t* text_end = nullptr;
-  std::use_facet<std::codecvt<char16_t, char8_t, std::mbstate_t>>(std::locale::classic())
-      .out(state, units.data(), units.data() + units.size(), units_end, text.data(), text.data() + text.size(),
-           text_end);
-  if (const std::size_t offset = 2 * (units_end - units.data()); offset != bytes.size()) {
-    throw InvalidInputError("--keys-from: the file begins as UTF-16, but is invalid at offset={}", offset);
-  }
-  return {text.data(), text_end};
-}
 
 // A separator that is followed by a blank is more likely a part of a name.
 bool has_column_separator(std::string_view line) {
@@ -97,9 +76,8 @@ std::optional<std::string> extract_digits(std::string_view value) {
 }  // namespace
 
 std::vector<KeyLine> split_key_lines(std::string_view bytes) {
-  const bool is_utf16 = bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF");
-  const std::string converted_text = is_utf16 ? convert_utf16(bytes) : "";
-  std::string_view text = is_utf16 ? converted_text : bytes;
+  const std::string converted_text = convert_marked_utf16("--keys-from", bytes);
+  std::string_view text = converted_text;
   const char terminator = text.find('\n') == std::string_view::npos ? '\r' : '\n';
   std::vector<KeyLine> lines;
   std::unordered_set<std::string_view> known_lines;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "record/key_values.h"
+#include "record/schema/schema.h"
 #include "storage/files/manifest_layout.h"
 #include "util/error.h"
 #include "util/hex.h"
@@ -10,7 +11,13 @@
 namespace pipesort::client {
 
 KeyRange::KeyRange(const pb::DatasetHeader& header, const KeyQuery& query)
-    : dataset_name_(header.name()), fields_(record::convert_key_fields(header.key())) {
+    : dataset_name_(header.name()),
+      fields_(record::convert_key_fields(header.key())),
+      encoding_(&record::TextEncoding::get(header.schema().encoding())) {
+  for (const pb::KeyField& key_field : header.key()) {
+    const pb::SchemaField* field = record::find_named_field(header.schema(), key_field);
+    scales_.push_back(field == nullptr || field->type() == pb::SchemaField::decimal ? 0 : field->scale());
+  }
   if (!query.from_key.empty() || !query.to_key.empty()) {
     if (query != KeyQuery{.from_key = query.from_key, .to_key = query.to_key})
       throw InvalidInputError("--from-key and --to-key exclude --equals, --prefix, --from, --to and --hex");
@@ -55,12 +62,15 @@ void KeyRange::append_values(const std::vector<std::string>& texts, bool is_hex,
       }
       append_raw_value(*bytes, bound);
     } else if (field.is_text()) {
-      append_raw_value(may_be_prefix ? text : text + std::string(subtract_saturating(field.length, text.size()), ' '),
-                       bound);
+      std::string bytes = encoding_->encode(text);
+      if (!may_be_prefix) bytes.append(subtract_saturating(field.length, bytes.size()), encoding_->get_blank());
+      append_raw_value(std::move(bytes), bound);
     } else if (field.blanks_first && text.find_first_not_of(' ') == std::string::npos) {
       append_raw_value(std::string(field.length, ' '), bound);
     } else if (record::is_valid_number(field, text)) {
-      bound.push_back({.is_number = true, .content = text});
+      const int scale = scales_[bound.size()];
+      bound.push_back({.is_number = true,
+                       .content = scale == 0 ? text : record::format_decimal(record::parse_decimal(text), scale)});
     } else {
       throw InvalidInputError("the value for key {} is not a number such as -12.50", record::format_key_field(field));
     }

@@ -6,6 +6,7 @@
 
 #include "proto/dataset.pb.h"
 #include "record/key_field.h"
+#include "record/schema/text_encoding.h"
 #include "util/numeric.h"
 
 namespace pipesort::client {
@@ -69,6 +70,9 @@ class KeyRange {
 
   const std::string dataset_name_;
   const std::vector<record::KeyField> fields_;
+  const record::TextEncoding* encoding_;
+  // For each key field: that of the schema's field that it names, or zero.
+  std::vector<int> scales_;
   // Keys that start with a bound compare equal to it.
   Bound start_;
   Bound end_;

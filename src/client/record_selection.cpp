@@ -108,15 +108,16 @@ void sort_and_remove_nested(std::vector<FoundRecords>& selection) {
 
 }  // namespace
 
-std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const DownloadOptions& options,
-                                         const SearchRunner& run_search, const std::stop_token& stop) {
+std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const pb::DatasetHeader& header,
+                                         const DownloadOptions& options, const SearchRunner& run_search,
+                                         const std::stop_token& stop) {
   if (options.partition_index && std::cmp_greater_equal(*options.partition_index, manifest.partitions_size())) {
     throw InvalidInputError("partition={} does not exist: dataset {} has partition_count={}", *options.partition_index,
                             options.name, manifest.partitions_size());
   }
   const std::vector<KeyLine> lines = options.key_lines ? split_key_lines(*options.key_lines) : std::vector<KeyLine>();
-  const std::vector<KeyRange> ranges = resolve_ranges(manifest.header(), options, lines);
-  const std::vector<record::KeyField> fields = record::convert_key_fields(manifest.header().key());
+  const std::vector<KeyRange> ranges = resolve_ranges(header, options, lines);
+  const std::vector<record::KeyField> fields = record::convert_key_fields(header.key());
   std::vector<FoundRecords> selection;
   std::size_t held_bytes = 0;
   std::set<std::size_t> unmatched_line_numbers;
@@ -151,7 +152,7 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const Dow
     }
     if (options.query.is_hex) return;
     check_unmatched_line(lines[index], fields, [&](const std::vector<std::string>& values) {
-      const std::optional<KeyRange> range = try_resolve_range(manifest.header(), values);
+      const std::optional<KeyRange> range = try_resolve_range(header, values);
       return range && search_range(search, *range, /*is_probe=*/true, thread_stop);
     });
   };
@@ -172,7 +173,7 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const Dow
     run_in_parallel(is_searched.size() - first_position, thread_count, search_offset, stop);
   };
   run_search(search_pending_positions, first_pending_position);
-  if (selection.empty()) check_unmatched_file(lines, manifest.header().key_size());
+  if (selection.empty()) check_unmatched_file(lines, header.key_size());
   if (!unmatched_line_numbers.empty() && options.on_unmatched_keys) {
     options.on_unmatched_keys({.unmatched_count = unmatched_line_numbers.size(),
                                .key_count = lines.size(),

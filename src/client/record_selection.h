@@ -9,9 +9,11 @@ namespace pipesort::client {
 // and it advances `position`.
 using SearchRunner = std::function<void(const std::function<void(KeySearch&)>& search, const std::uint64_t& position)>;
 
-// Returns the records that `options` selects, as nonempty and disjoint ranges in the dataset's order. Throws
-// InvalidInputError, without any key in the message, and the errors of KeySearch::find_records().
-std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const DownloadOptions& options,
-                                         const SearchRunner& run_search, const std::stop_token& stop);
+// Returns the records that `options` selects, as nonempty and disjoint ranges in the dataset's order. `header` replaces
+// that of `manifest`. Throws InvalidInputError, without any key in the message, and the errors of
+// KeySearch::find_records().
+std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const pb::DatasetHeader& header,
+                                         const DownloadOptions& options, const SearchRunner& run_search,
+                                         const std::stop_token& stop);
 
 }  // namespace pipesort::client

@@ -18,7 +18,7 @@ bool wait_until_ready(const FileDescriptor& file, std::int16_t events) {
 
 }  // namespace
 
-std::string read_until_end(const FileDescriptor& file, const std::filesystem::path& path) {
+std::string read_until_end(const FileDescriptor& file, const std::filesystem::path& path, std::size_t max_size) {
   std::string contents;
   std::array<char, 16384> block{};
   while (true) {
@@ -27,6 +27,7 @@ std::string read_until_end(const FileDescriptor& file, const std::filesystem::pa
     if (read_bytes < 0) throw_errno("read", path);
     if (read_bytes == 0) return contents;
     contents.append(block.data(), static_cast<std::size_t>(read_bytes));
+    if (contents.size() > max_size) throw IoError("{} exceeds max_size={} bytes", path.string(), max_size);
   }
 }
 

@@ -13,8 +13,9 @@ namespace pipesort::io {
 // Also reads pipes and files below /proc, whose size is unknown.
 std::string read_small_file(const std::filesystem::path& path);
 
-// Reads from the current offset. `path` appears in error messages.
-std::string read_until_end(const FileDescriptor& file, const std::filesystem::path& path);
+// Reads from the current offset, and fails beyond `max_size` bytes. `path` appears in error messages.
+std::string read_until_end(const FileDescriptor& file, const std::filesystem::path& path,
+                           std::size_t max_size = SIZE_MAX);
 
 // Returns nothing if the file is missing at the time of the open. Another process may be creating or removing it.
 std::optional<std::string> read_small_file_if_present(const std::filesystem::path& path);

@@ -44,13 +44,6 @@ std::vector<std::string> list_key_type_names() {
   return names;
 }
 
-std::optional<KeyType> find_key_type(std::string_view name) {
-  const std::vector<std::string> names = list_key_type_names();
-  const auto entry = std::ranges::find(names, name);
-  if (entry == names.end()) return std::nullopt;
-  return static_cast<KeyType>(entry - names.begin());
-}
-
 std::string format_key_field(const KeyField& field) {
   return fmt::format("{}:{}{}{}{}", field.offset, field.length,
                      field.type == pb::KeyField::bytes ? "" : ":" + get_type_name(field.type),
@@ -58,19 +51,23 @@ std::string format_key_field(const KeyField& field) {
 }
 
 void validate_key_field(const KeyField& field, std::size_t record_size) {
-  if (field.length == 0) throw InvalidInputError("key at offset={} has length=0", field.offset);
-  if (std::uint64_t{field.offset} + field.length > record_size) {
-    throw InvalidInputError("key with offset={} and length={} extends beyond record_size={}", field.offset,
-                            field.length, record_size);
-  }
   if (field.blanks_first && !field.has_decimal_digits()) {
     throw InvalidInputError("key {} has blanks-first, which needs the type packed, zoned or decimal",
                             format_key_field(field));
   }
+  validate_field("key", field, record_size);
+}
+
+void validate_field(std::string_view subject, const KeyField& field, std::size_t record_size) {
+  if (field.length == 0) throw InvalidInputError("{} at offset={} has length=0", subject, field.offset);
+  if (std::uint64_t{field.offset} + field.length > record_size) {
+    throw InvalidInputError("{} with offset={} and length={} extends beyond record_size={}", subject, field.offset,
+                            field.length, record_size);
+  }
   const auto require_length = [&](bool is_valid, const std::string& expected) {
     if (is_valid) return;
-    throw InvalidInputError("key {} has length={}, but its type needs {} bytes", format_key_field(field), field.length,
-                            expected);
+    throw InvalidInputError("{} {} has length={}, but its type needs {} bytes", subject, format_key_field(field),
+                            field.length, expected);
   };
   switch (field.type) {
     case pb::KeyField::bytes:
@@ -89,7 +86,8 @@ void validate_key_field(const KeyField& field, std::size_t record_size) {
     case pb::KeyField::decimal:
       return require_length(field.length <= kMaxDecimalFieldLength, fmt::format("1 to {}", kMaxDecimalFieldLength));
     default:
-      throw InvalidInputError("key at offset={} has the unknown type={}", field.offset, static_cast<int>(field.type));
+      throw InvalidInputError("{} at offset={} has the unknown type={}", subject, field.offset,
+                              static_cast<int>(field.type));
   }
 }
 

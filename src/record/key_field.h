@@ -69,12 +69,13 @@ std::string extract_key(std::span<const KeyField> fields, const std::byte* recor
 
 // Type names are those of the command line, such as int-le.
 std::vector<std::string> list_key_type_names();
-std::optional<KeyType> find_key_type(std::string_view name);
 
 // Returns OFFSET:LENGTH[:TYPE][:desc][:blanks-first].
 std::string format_key_field(const KeyField& field);
 
 // Throws InvalidInputError if `field` lies outside the record, or its type is unknown or does not allow its length.
 void validate_key_field(const KeyField& field, std::size_t record_size);
+// The same for any field. Error messages begin with `subject`.
+void validate_field(std::string_view subject, const KeyField& field, std::size_t record_size);
 
 }  // namespace pipesort::record

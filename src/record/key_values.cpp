@@ -10,7 +10,6 @@
 #include <cmath>
 #include <utility>
 
-#include "util/hex.h"
 #include "util/numeric.h"
 
 namespace pipesort::record {
@@ -45,64 +44,25 @@ int compare_integers(KeyType type, std::string_view left, std::string_view right
   return 0;
 }
 
-std::string format_integer(KeyType type, std::string_view value) {
+// The write_*_digits() functions return the number of digits, and set `is_negative`.
+std::size_t write_integer_digits(KeyType type, std::string_view value, char* digits, bool& is_negative) {
   Uint128 bits = 0;
   for (std::size_t rank = 0; rank < value.size(); ++rank)
     bits = bits * 256 + static_cast<Uint128>(get_integer_byte(type, value, rank));
-  return get_integer_byte(type, value, 0) < 0 ? fmt::format("-{}", -bits) : fmt::format("{}", bits);
+  is_negative = get_integer_byte(type, value, 0) < 0;
+  if (is_negative) bits = -bits;
+  char* const limit = digits + kMaxDecimalFieldLength;
+  if (bits <= UINT64_MAX) return std::to_chars(digits, limit, static_cast<std::uint64_t>(bits)).ptr - digits;
+  return std::to_chars(digits, limit, bits).ptr - digits;
 }
 
 // Floating-point numbers.
-
-bool is_float(KeyType type) { return type == pb::KeyField::float_be || type == pb::KeyField::float_le; }
-
-double read_float(KeyType type, std::string_view value) {
-  const bool is_big_endian = type == pb::KeyField::float_be;
-  if (value.size() == sizeof(float)) {
-    std::uint32_t bits = 0;
-    std::memcpy(&bits, value.data(), sizeof bits);
-    return std::bit_cast<float>(is_big_endian ? be32toh(bits) : le32toh(bits));
-  }
-  std::uint64_t bits = 0;
-  std::memcpy(&bits, value.data(), sizeof bits);
-  return std::bit_cast<double>(is_big_endian ? be64toh(bits) : le64toh(bits));
-}
-
-template <typename Float>
-int compare_floats(Float left, Float right) {
-  if (std::isunordered(left, right)) return compare_scalars(std::isnan(left), std::isnan(right));
-  return compare_scalars(left, right);
-}
 
 template <typename Float>
 std::optional<long double> convert_float(std::string_view number) {
   Float value = 0;
   const auto [end, error] = std::from_chars(number.begin(), number.end(), value);
   return error == std::errc{} && end == number.end() ? std::optional<long double>(value) : std::nullopt;
-}
-
-// Returns the value of `length` bytes that agrees with `number` up to its last nonzero digit, as the nearest one does
-// for 0.1. If there is none, as for 16777217 in four bytes, the result lies between two such values.
-std::optional<long double> parse_float(std::string_view number, std::size_t length) {
-  if (number.starts_with('+') && !number.starts_with("+-")) number.remove_prefix(1);
-  const std::optional<long double> nearest =
-      length == sizeof(float) ? convert_float<float>(number) : convert_float<double>(number);
-  if (!nearest || !std::isfinite(*nearest) || *nearest == 0) return nearest;
-  constexpr std::string_view kNonzeroDigits = "123456789";
-  const std::string_view mantissa =
-      number.substr(0, number.find_last_of(kNonzeroDigits, number.find_first_of("eE")) + 1);
-  const auto digit_count = std::ranges::count_if(mantissa.substr(mantissa.find_first_of(kNonzeroDigits)), is_digit);
-  const std::optional<long double> exact = convert_float<long double>(number);
-  // All digits of a plain integer count.
-  if (number.find_first_of(".eE") == std::string_view::npos && std::abs(*nearest) < 0x1p64L) return exact;
-  const auto value = static_cast<double>(*nearest);
-  // At a power of two, the shortest text that identifies a value need not be its rounded one.
-  const std::string shortest =
-      length == sizeof(float) ? fmt::to_string(static_cast<float>(value)) : fmt::to_string(value);
-  const bool is_same = convert_float<long double>(fmt::format("{:.{}g}", value, digit_count)) == exact ||
-                       convert_float<long double>(shortest) == exact ||
-                       convert_float<long double>(fmt::to_string(value)) == exact;
-  return is_same ? nearest : exact;
 }
 
 // Decimal numbers of all three types.
@@ -146,8 +106,13 @@ int compare_packed(std::string_view left, std::string_view right) {
   });
 }
 
-std::string format_packed(std::string_view value) {
-  return fmt::format("{}{}", is_minus_code(get_low_half(value.back())) ? "-" : "", drop_last(encode_hex(value)));
+std::size_t write_packed_digits(std::string_view value, char* digits, bool& is_negative) {
+  for (const char byte : value) {
+    *digits++ = static_cast<char>('0' + get_high_half(byte));
+    *digits++ = static_cast<char>('0' + get_low_half(byte));
+  }
+  is_negative = is_minus_code(get_low_half(value.back()));
+  return 2 * value.size() - 1;
 }
 
 // The last byte of a zoned number.
@@ -222,20 +187,38 @@ int compare_zoned(Zoned left, Zoned right) {
                      [&] { return left.last.digit == 0 && std::ranges::none_of(left.head, get_low_half); });
 }
 
-std::string format_zoned(const Zoned& number) {
-  std::string text = number.last.is_negative ? "-" : "";
-  for (const char byte : number.head) text += static_cast<char>('0' + get_low_half(byte));
-  return text + std::to_string(number.last.digit);
+std::size_t write_zoned_digits(const Zoned& number, char* digits, bool& is_negative) {
+  for (const char byte : number.head) *digits++ = static_cast<char>('0' + get_low_half(byte));
+  *digits = static_cast<char>('0' + number.last.digit);
+  is_negative = number.last.is_negative;
+  return number.head.size() + 1;
 }
 
-struct Decimal {
-  bool is_valid = false;
-  bool is_negative = false;
-  // Without leading zeros.
-  std::string_view integer;
-  // Without trailing zeros.
-  std::string_view fraction;
-};
+// Text.
+
+// The ASCII characters in the order of code page 037.
+constexpr std::string_view kCollatingSequence =
+    "\000\001\002\003\011\177\013\014\015\016\017\020\021\022\023\010\030\031\034\035\036\037\012\027\033\005\006\007\026\004\024\025\032 .<(+|&!$*);-/,%_>?`:#@'=\"abcdefghijklmnopqr~stuvwxyz^[]{ABCDEFGHI}JKLMNOPQR\\STUVWXYZ0123456789"sv;
+
+int compare_in_ebcdic_order(std::string_view left, std::string_view right) {
+  static constexpr std::array<std::uint8_t, 256> kRanks = [] {
+    std::array<std::uint8_t, 256> ranks{};
+    for (std::size_t rank = 0; rank < kCollatingSequence.size(); ++rank) ranks[kCollatingSequence[rank]] = rank;
+    return ranks;
+  }();
+  return compare_characters(left, right, [](std::size_t character) { return kRanks[character]; });
+}
+
+std::string describe_invalid_value(const KeyField& field, std::string_view value) {
+  if (!is_blank_value(value)) {
+    return fmt::format("has an invalid value in key {}; expected {}", format_key_field(field),
+                       describe_valid_values(field.type));
+  }
+  return fmt::format("has only {0} in key {1}, and no number; to sort such records first, use the key {1}:blanks-first",
+                     value.front() == 0 ? "low-values (zero bytes)" : "blanks", format_key_field(field));
+}
+
+}  // namespace
 
 Decimal parse_decimal(std::string_view text) {
   const auto take_while = [&](auto predicate) {
@@ -270,26 +253,75 @@ int compare_decimals(const Decimal& left, const Decimal& right) {
   int order = compare_scalars(left.integer.size(), right.integer.size());
   if (order == 0) order = compare_characters(left.integer, right.integer);
   if (order == 0) order = compare_characters(left.fraction, right.fraction);
-  return apply_signs(left.is_negative, right.is_negative, order,
-                     [&] { return left.integer.empty() && left.fraction.empty(); });
+  return apply_signs(left.is_negative, right.is_negative, order, [&] { return left.is_zero(); });
 }
 
-// Text.
-
-// The ASCII characters in the order of code page 037.
-constexpr std::string_view kCollatingSequence =
-    "\000\001\002\003\011\177\013\014\015\016\017\020\021\022\023\010\030\031\034\035\036\037\012\027\033\005\006\007\026\004\024\025\032 .<(+|&!$*);-/,%_>?`:#@'=\"abcdefghijklmnopqr~stuvwxyz^[]{ABCDEFGHI}JKLMNOPQR\\STUVWXYZ0123456789"sv;
-
-int compare_in_ebcdic_order(std::string_view left, std::string_view right) {
-  static constexpr std::array<std::uint8_t, 256> kRanks = [] {
-    std::array<std::uint8_t, 256> ranks{};
-    for (std::size_t rank = 0; rank < kCollatingSequence.size(); ++rank) ranks[kCollatingSequence[rank]] = rank;
-    return ranks;
-  }();
-  return compare_characters(left, right, [](std::size_t character) { return kRanks[character]; });
+Decimal read_decimal(KeyType type, std::string_view value, int scale, DigitBuffer& buffer) {
+  if (type == pb::KeyField::decimal) return parse_decimal(value);
+  Decimal number{.is_valid = true};
+  char* begin = buffer.data() + kMaxScale;
+  char* end = begin;
+  if (type == pb::KeyField::packed) {
+    number.is_valid = is_valid_packed(value);
+    end += write_packed_digits(value, begin, number.is_negative);
+  } else if (type == pb::KeyField::zoned) {
+    const Zoned zoned = parse_zoned(value);
+    number.is_valid = is_valid_zoned(zoned);
+    end += write_zoned_digits(zoned, begin, number.is_negative);
+  } else {
+    end += write_integer_digits(type, value, begin, number.is_negative);
+  }
+  char* const point = end - scale;
+  while (begin > point) *--begin = '0';
+  while (end < point) *end++ = '0';
+  while (begin < point && *begin == '0') ++begin;
+  while (end > point && end[-1] == '0') --end;
+  number.integer = {begin, point};
+  number.fraction = {point, end};
+  return number;
 }
 
-// Returns nothing for a type of which all values are valid.
+std::string format_decimal(const Decimal& number, int exponent) {
+  const std::size_t zero_count = std::abs(exponent);
+  std::string text = fmt::format("{0:0<{1}}0{2}{3}{0:0<{1}}", "", zero_count, number.integer, number.fraction);
+  text.insert(zero_count + 1 + number.integer.size() + exponent, ".");
+  return number.is_negative ? "-" + text : text;
+}
+
+double read_float(KeyType type, std::string_view value) {
+  const bool is_big_endian = type == pb::KeyField::float_be;
+  if (value.size() == sizeof(float)) {
+    std::uint32_t bits = 0;
+    std::memcpy(&bits, value.data(), sizeof bits);
+    return std::bit_cast<float>(is_big_endian ? be32toh(bits) : le32toh(bits));
+  }
+  std::uint64_t bits = 0;
+  std::memcpy(&bits, value.data(), sizeof bits);
+  return std::bit_cast<double>(is_big_endian ? be64toh(bits) : le64toh(bits));
+}
+
+std::optional<long double> parse_float(std::string_view number, std::size_t length) {
+  if (number.starts_with('+') && !number.starts_with("+-")) number.remove_prefix(1);
+  const std::optional<long double> nearest =
+      length == sizeof(float) ? convert_float<float>(number) : convert_float<double>(number);
+  if (!nearest || !std::isfinite(*nearest) || *nearest == 0) return nearest;
+  constexpr std::string_view kNonzeroDigits = "123456789";
+  const std::string_view mantissa =
+      number.substr(0, number.find_last_of(kNonzeroDigits, number.find_first_of("eE")) + 1);
+  const auto digit_count = std::ranges::count_if(mantissa.substr(mantissa.find_first_of(kNonzeroDigits)), is_digit);
+  const std::optional<long double> exact = convert_float<long double>(number);
+  // All digits of a plain integer count.
+  if (number.find_first_of(".eE") == std::string_view::npos && std::abs(*nearest) < 0x1p64L) return exact;
+  const auto value = static_cast<double>(*nearest);
+  // At a power of two, the shortest text that identifies a value need not be its rounded one.
+  const std::string shortest =
+      length == sizeof(float) ? fmt::to_string(static_cast<float>(value)) : fmt::to_string(value);
+  const bool is_same = convert_float<long double>(fmt::format("{:.{}g}", value, digit_count)) == exact ||
+                       convert_float<long double>(shortest) == exact ||
+                       convert_float<long double>(fmt::to_string(value)) == exact;
+  return is_same ? nearest : exact;
+}
+
 std::string_view describe_valid_values(KeyType type) {
   switch (type) {
     case pb::KeyField::packed:
@@ -306,17 +338,6 @@ std::string_view describe_valid_values(KeyType type) {
       return {};
   }
 }
-
-std::string describe_invalid_value(const KeyField& field, std::string_view value) {
-  if (!is_blank_value(value)) {
-    return fmt::format("has an invalid value in key {}; expected {}", format_key_field(field),
-                       describe_valid_values(field.type));
-  }
-  return fmt::format("has only {0} in key {1}, and no number; to sort such records first, use the key {1}:blanks-first",
-                     value.front() == 0 ? "low-values (zero bytes)" : "blanks", format_key_field(field));
-}
-
-}  // namespace
 
 int compare_values(KeyType type, std::string_view left, std::string_view right) {
   switch (type) {
@@ -356,12 +377,8 @@ bool is_blank_value(std::string_view value) {
 int compare_with_number(KeyType type, std::string_view value, std::string_view number) {
   if (is_float(type))
     return compare_floats<long double>(read_float(type, value), parse_float(number, value.size()).value_or(NAN));
-  const auto compare_text = [&](std::string_view text) {
-    return compare_decimals(parse_decimal(text), parse_decimal(number));
-  };
-  if (type == pb::KeyField::decimal) return compare_text(value);
-  if (type == pb::KeyField::packed) return compare_text(format_packed(value));
-  return compare_text(type == pb::KeyField::zoned ? format_zoned(parse_zoned(value)) : format_integer(type, value));
+  DigitBuffer buffer;
+  return compare_decimals(read_decimal(type, value, /*scale=*/0, buffer), parse_decimal(number));
 }
 
 int compare_numbers(const KeyField& field, std::string_view left, std::string_view right) {

@@ -44,6 +44,7 @@ struct ConfigTable::State {
   const toml::table* table;
   // Such as "emulation". Empty for the root.
   std::string key_path;
+  bool is_array_element = false;
 
   std::string qualify_key(std::string_view key) const {
     return key_path.empty() ? std::string(key) : fmt::format("{}.{}", key_path, key);
@@ -58,7 +59,10 @@ struct ConfigTable::State {
 
   [[noreturn]] void reject_value(std::string_view key, std::string_view reason) const {
     const toml::node* node = read_node(key);
-    if (node == nullptr) throw InvalidInputError("{}: {}: {}", document->path.string(), qualify_key(key), reason);
+    if (node == nullptr) {
+      const std::string line = is_array_element ? fmt::format(":{}", table->source().begin.line) : "";
+      throw InvalidInputError("{}{}: {}: {}", document->path.string(), line, qualify_key(key), reason);
+    }
     throw InvalidInputError("{}:{}: {}={}: {}", document->path.string(), node->source().begin.line, qualify_key(key),
                             format_value(*node), reason);
   }
@@ -170,6 +174,21 @@ ConfigTable ConfigTable::get_table(std::string_view key) const {
   if (node != nullptr && !node->is_table()) reject_value(key, "expected a table");
   const toml::table* table = node != nullptr ? node->as_table() : nullptr;
   return ConfigTable(std::make_shared<State>(State{state_->document, table, state_->qualify_key(key)}));
+}
+
+std::vector<ConfigTable> ConfigTable::get_tables(std::string_view key) const {
+  const toml::node* node = state_->read_node(key);
+  if (node == nullptr) return {};
+  if (!node->is_array_of_tables()) {
+    throw InvalidInputError("{}:{}: expected tables that begin with [[{}]]", state_->document->path.string(),
+                            node->source().begin.line, state_->qualify_key(key));
+  }
+  std::vector<ConfigTable> tables;
+  for (const toml::node& element : *node->as_array()) {
+    tables.push_back(ConfigTable(std::make_shared<State>(
+        State{state_->document, element.as_table(), state_->qualify_key(key), /*is_array_element=*/true})));
+  }
+  return tables;
 }
 
 void ConfigTable::reject_value(std::string_view key, std::string_view reason) const {

@@ -44,6 +44,8 @@ class ConfigTable {
   std::vector<std::string> get_strings(std::string_view key) const;
   std::vector<std::filesystem::path> get_paths(std::string_view key) const;
   ConfigTable get_table(std::string_view key) const;
+  // For an array of tables, each of which needs its own reject_unknown_keys().
+  std::vector<ConfigTable> get_tables(std::string_view key) const;
 
   // Throws "<file>: <key>=<value>: <reason>", for a check that the caller makes.
   [[noreturn]] void reject_value(std::string_view key, std::string_view reason) const;

@@ -92,6 +92,7 @@ pb::Manifest lay_out_import(const pb::ImportRequest& request, const std::vector<
                             const std::function<std::uint64_t()>& generate_id) {
   pb::Manifest manifest;
   manifest.mutable_header()->set_record_size(request.record_size());
+  if (request.has_schema()) *manifest.mutable_header()->mutable_schema() = request.schema();
   manifest.mutable_header()->set_replica_count(request.replica_count());
   manifest.mutable_header()->mutable_tally();
   const std::uint64_t piece_record_count = choose_piece_record_count(request, sources, worker_count, workers);

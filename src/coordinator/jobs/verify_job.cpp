@@ -1,11 +1,10 @@
-#include <google/protobuf/util/message_differencer.h>
-
 #include <algorithm>
 #include <list>
 #include <optional>
 
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/dataset_scan.h"
+#include "record/schema/schema.h"
 #include "storage/files/manifest_layout.h"
 #include "util/request_lists.h"
 
@@ -30,7 +29,8 @@ class VerifyJob final : public Job {
   VerifyJob(const pb::VerifyRequest& request, JobContext& context)
       : context_(context),
         dataset_(context.get_input(request.name())),
-        key_(request.key().empty() ? dataset_->header().key() : request.key()),
+        key_(request.key().empty() ? dataset_->header().key()
+                                   : record::resolve_key_names(dataset_->header().schema(), request.key())),
         subject_(fmt::format("dataset {}", request.name())),
         scan_(context, dataset_, key_) {
     for (const std::string& name : list_inputs(request)) {
@@ -91,9 +91,7 @@ class VerifyJob final : public Job {
     const pb::DatasetHeader& header = dataset_->header();
     const bool is_sorted = !header.key().empty();
     const bool has_manifest_key =
-        is_sorted && std::ranges::equal(key_, header.key(), [](const auto& left, const auto& right) {
-          return google::protobuf::util::MessageDifferencer::Equals(left, right);
-        });
+        is_sorted && record::convert_key_fields(key_) == record::convert_key_fields(header.key());
     for (int index = 0; index < dataset_->partitions_size(); ++index) {
       const pb::Partition& partition = dataset_->partitions(index);
       const ScanSummary& summary = summaries[index];

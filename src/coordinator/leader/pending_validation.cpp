@@ -1,6 +1,9 @@
 #include "coordinator/leader/pending_validation.h"
 
+#include <algorithm>
+
 #include "coordinator/sort/sort_admission.h"
+#include "record/schema/schema.h"
 #include "record/sort_key.h"
 #include "util/request_lists.h"
 
@@ -16,10 +19,17 @@ void validate_pending_request(const DatasetRegistry& datasets, const WorkerMap& 
     if (is_pending_name(record, name) && earlier_writers.may_change_record_size(name)) return std::nullopt;
     return get_bound_manifest(name)->header().record_size();
   };
+  const auto has_names = [](const record::KeyFieldMessages& key) {
+    return std::ranges::any_of(key, &pb::KeyField::has_name);
+  };
   if (request.has_verify()) {
+    const std::string& name = request.verify().name();
+    if (is_pending_name(record, name) && has_names(request.verify().key())) return;
+    const pb::Schema schema =
+        is_pending_name(record, name) ? pb::Schema() : get_bound_manifest(name)->header().schema();
     // The constructor validates the key.
-    const record::SortKeyFormat format(find_record_size(request.verify().name()).value_or(record::kMaxRecordSize),
-                                       request.verify().key());
+    const record::SortKeyFormat format(find_record_size(name).value_or(record::kMaxRecordSize),
+                                       record::resolve_key_names(schema, request.verify().key()));
     return;
   }
   pb::SortRequest sort = request.sort();
@@ -30,6 +40,14 @@ void validate_pending_request(const DatasetRegistry& datasets, const WorkerMap& 
     record_size = find_record_size(name).value_or(record_size);
     has_pending_input |= is_pending_name(record, name);
     has_known_key |= !is_pending_name(record, name) && !get_bound_manifest(name)->header().key().empty();
+  }
+  if (has_pending_input && sort.has_schema()) {
+    record::validate_schema(sort.schema());
+    if (record_size == record::kMaxRecordSize) record_size = sort.schema().record_size();
+  } else if (has_pending_input && has_names(sort.key())) {
+    // The names may be those of a pending input's schema.
+    sort.clear_key();
+    has_known_key = false;
   }
   // The order of a pending input is unknown, so whatever the sort may inherit from it gets the least restrictive value.
   if (has_pending_input && !has_known_key) {

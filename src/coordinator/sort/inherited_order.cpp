@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "record/schema/schema.h"
 #include "util/request_lists.h"
 
 namespace pipesort::coordinator {
@@ -16,6 +17,27 @@ std::string describe_key(const pb::DatasetHeader& header) {
   return fmt::format("input {} is sorted by key={}", header.name(), fmt::join(fields, ","));
 }
 
+// Inputs without a schema do not count.
+void inherit_schema(const ManifestLookup& get_manifest, pb::SortRequest& request) {
+  const bool has_own_schema = request.has_schema();
+  if (has_own_schema) {
+    record::validate_schema(request.schema(), get_manifest(list_inputs(request).front())->header().record_size());
+  }
+  std::string source_name;
+  for (const std::string& name : list_inputs(request)) {
+    const ManifestPointer input = get_manifest(name);
+    if (has_own_schema || !input->header().has_schema()) continue;
+    if (source_name.empty()) {
+      source_name = name;
+      *request.mutable_schema() = input->header().schema();
+    }
+    const std::string difference = record::describe_schema_difference(request.schema(), input->header().schema());
+    if (difference.empty()) continue;
+    throw InvalidInputError("inputs {} and {} have conflicting schemas: {}; choose one with --schema", source_name,
+                            name, difference);
+  }
+}
+
 void inherit_key(std::span<const ManifestPointer> sorted_inputs, pb::SortRequest& request) {
   if (sorted_inputs.empty()) return request.add_key()->set_length(kDefaultKeyLength);
   const pb::DatasetHeader& first = sorted_inputs.front()->header();
@@ -24,6 +46,9 @@ void inherit_key(std::span<const ManifestPointer> sorted_inputs, pb::SortRequest
     throw InvalidInputError("{}, but {}; choose one with --key", describe_key(first), describe_key(input->header()));
   }
   *request.mutable_key() = first.key();
+  for (pb::KeyField& field : *request.mutable_key()) {
+    if (record::find_named_field(request.schema(), field) == nullptr) field.clear_name();
+  }
 }
 
 void inherit_group_prefix(std::span<const ManifestPointer> sorted_inputs, pb::SortRequest& request) {
@@ -46,6 +71,8 @@ void inherit_group_prefix(std::span<const ManifestPointer> sorted_inputs, pb::So
 }  // namespace
 
 pb::SortRequest inherit_order(pb::SortRequest request, const ManifestLookup& get_manifest) {
+  inherit_schema(get_manifest, request);
+  *request.mutable_key() = record::resolve_key_names(request.schema(), request.key());
   std::vector<ManifestPointer> sorted_inputs;
   for (const std::string& name : list_inputs(request)) {
     if (ManifestPointer input = get_manifest(name); !input->header().key().empty())
