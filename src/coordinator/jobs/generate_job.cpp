@@ -10,6 +10,7 @@
 #include "coordinator/tasks/worker_selection.h"
 #include "plan/parity_settings.h"
 #include "record/generator.h"
+#include "record/schema/schema.h"
 #include "record/tally.h"
 #include "storage/parity/codec.h"
 
@@ -24,6 +25,7 @@ class GenerateJob final : public Job {
       : request_(std::move(request)), context_(context), tasks_(context), retries_(context), pre_commit_(context) {
     if (request_.distribution().empty()) request_.set_distribution(record::GeneratorOptions().distribution);
     if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
+    if (request_.has_schema()) record::validate_schema(request_.schema(), request_.record_size());
     // The constructor validates the options.
     const record::RecordGenerator generator({.distribution = request_.distribution(),
                                              .record_size = request_.record_size(),
@@ -36,6 +38,7 @@ class GenerateJob final : public Job {
     pb::DatasetHeader& header = *manifest_.mutable_header();
     header.set_dataset_id(context_.get_output_dataset_id());
     header.set_record_size(request_.record_size());
+    if (request_.has_schema()) *header.mutable_schema() = request_.schema();
     resolve_protection(request_.replica_count(), request_.parity(), context_.get_workers(), header);
     inherit_rack_protection(context_.find_replaced_dataset(), context_.get_workers(), header);
     header.mutable_tally()->set_record_count(request_.record_count());

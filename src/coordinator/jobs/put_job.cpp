@@ -13,6 +13,7 @@
 #include "coordinator/tasks/retry_budget.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "plan/parity_settings.h"
+#include "record/schema/schema.h"
 #include "record/sort_key.h"
 #include "storage/copied_files.h"
 #include "storage/input_selection.h"
@@ -101,6 +102,7 @@ class PutJob final : public Job {
   PutJob(pb::PutRequest request, JobContext& context, bool is_resumed)
       : request_(std::move(request)), context_(context), is_resumed_(is_resumed) {
     if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
+    if (request_.has_schema()) record::validate_schema(request_.schema(), request_.record_size());
     record::validate_record_size(request_.record_size());
     validate_dataset_size(fmt::format("put with expected_bytes={}", request_.expected_bytes()),
                           request_.expected_bytes() / request_.record_size(), request_.record_size());
@@ -108,6 +110,7 @@ class PutJob final : public Job {
 
   void start() override {
     header_.set_record_size(request_.record_size());
+    if (request_.has_schema()) *header_.mutable_schema() = request_.schema();
     if (is_resumed_ && request_.replica_count() > 0 && !request_.parity()) {
       header_.set_replica_count(request_.replica_count());
     } else {

@@ -75,6 +75,7 @@ pb::DatasetLayout describe_layout(const pb::Manifest& manifest, const pb::NodeLi
   layout.set_record_size(header.record_size());
   layout.set_record_count(header.tally().record_count());
   if (header.has_checksum()) layout.set_checksum(record::Tally::from_message(header.tally()).format_checksum());
+  if (header.has_schema()) *layout.mutable_schema() = header.schema();
   *layout.mutable_key() = header.key();
   layout.set_unique(header.unique());
   layout.set_group_prefix(header.group_prefix());
