@@ -50,6 +50,9 @@ class PreCommit {
 
   // Returns the finished fraction of the current copies or encoding, or 0 if there have been none.
   double get_progress() const;
+  bool is_copying() const { return is_copying_; }
+  // As ParityEncoding::get_progress(), also after copies.
+  double get_encoding_progress() const { return encoding_.get_progress(); }
 
  private:
   void start_attempt();
