@@ -1,12 +1,16 @@
 #include "io/disk/directory_monitor.h"
 
 #include "io/disk/disk_marker.h"
+#include "util/numeric.h"
 
 namespace pipesort::io {
 namespace {
 
 // Local file systems answer from memory.
 constexpr Seconds kMaxQueryTime{1};
+// A query costs two thread wake-ups. Writes of 20 GB/s cannot fill kAmpleBytes within kMaxEstimateAge.
+constexpr Seconds kMaxEstimateAge{0.1};
+constexpr std::uint64_t kAmpleBytes = 2 * kGiB;
 
 }  // namespace
 
@@ -21,6 +25,15 @@ DirectoryState DirectoryMonitor::query_state() const {
   return result_->state;
 }
 
+std::uint64_t DirectoryMonitor::estimate_available_bytes() const {
+  {
+    const MutexLock lock(result_->mutex);
+    const std::uint64_t bytes = result_->state.space.available;
+    if (bytes >= kAmpleBytes && Clock::now() - result_->query_time < kMaxEstimateAge) return bytes;
+  }
+  return query_state().space.available;
+}
+
 void DirectoryMonitor::refresh_state() const { make_query()(); }
 
 std::function<void()> DirectoryMonitor::make_query() const {
@@ -30,6 +43,7 @@ std::function<void()> DirectoryMonitor::make_query() const {
     if (get_file_system().stat(get_disk_marker_path(directory), status) == 0) state.marker = convert_status(status);
     const MutexLock lock(result->mutex);
     result->state = state;
+    result->query_time = Clock::now();
   };
 }
 

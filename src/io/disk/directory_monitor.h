@@ -21,6 +21,8 @@ class DirectoryMonitor {
 
   // Returns the current state, or the previous one if a query has been running for a second.
   DirectoryState query_state() const;
+  // Like query_state().space.available, but reuses a recent result that is far from zero.
+  std::uint64_t estimate_available_bytes() const;
   // Runs a query on the calling thread. Blocks.
   void refresh_state() const;
 
@@ -31,6 +33,7 @@ class DirectoryMonitor {
   struct Result {
     Mutex mutex;
     DirectoryState state GUARDED_BY(mutex);
+    Clock::time_point query_time GUARDED_BY(mutex);
   };
 
   std::function<void()> make_query() const;

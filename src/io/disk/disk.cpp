@@ -192,9 +192,11 @@ pb::DiskUsage Disk::get_usage() const {
   return usage;
 }
 
-std::uint64_t Disk::get_available_bytes() const {
-  return is_usable() && dispatcher_->get_write_failure().empty() ? monitor_.query_state().space.available : 0;
-}
+bool Disk::is_writable() const { return is_usable() && dispatcher_->get_write_failure().empty(); }
+
+std::uint64_t Disk::get_available_bytes() const { return is_writable() ? monitor_.query_state().space.available : 0; }
+
+std::uint64_t Disk::estimate_available_bytes() const { return is_writable() ? monitor_.estimate_available_bytes() : 0; }
 
 pb::DiskStatus Disk::get_status() const {
   pb::DiskStatus status;

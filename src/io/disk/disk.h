@@ -107,6 +107,8 @@ class Disk {
 
   // Free space of the file system. Zero if the disk has failed or is read-only.
   std::uint64_t get_available_bytes() const;
+  // The same, for a caller that asks before every write; see DirectoryMonitor::estimate_available_bytes().
+  std::uint64_t estimate_available_bytes() const;
   // All fields except disk_id, which comes from io/disk_marker.h.
   pb::DiskStatus get_status() const;
   // Sets DiskStatus.scan_failure.
@@ -143,6 +145,7 @@ class Disk {
  private:
   std::array<CallQueue*, 2> list_call_queues() const { return {calls_.get(), &monitor_.get_calls()}; }
   DiskBacklog get_backlog() const;
+  bool is_writable() const;
   DiskDispatcher& choose_dispatcher(const File& file);
   std::vector<std::shared_ptr<DiskDispatcher>> list_external_dispatchers() const;
 

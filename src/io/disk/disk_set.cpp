@@ -115,7 +115,7 @@ std::size_t DiskSet::choose_write_disk(std::uint64_t bytes) {
     const DiskLoad load{disk_index, disk.get_bytes_per_second(),
                         disk.get_declared_read_bytes() + disk.get_queued_bytes(IoDirection::kRead),
                         disk.get_queued_bytes(IoDirection::kWrite)};
-    const std::uint64_t available_bytes = disk.get_available_bytes();
+    const std::uint64_t available_bytes = disk.estimate_available_bytes();
     const std::uint64_t required_bytes = load.queued_write_bytes + bytes;
     if (available_bytes < required_bytes) continue;
     (available_bytes < required_bytes + kHeadroomBytes || disk.is_stalled() ? last_resort_loads : loads)
