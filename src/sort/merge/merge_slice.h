@@ -20,8 +20,10 @@ class MergeSlice {
         sorter_(context.format),
         packed_sorter_(packing_, buffer_, sorter_) {}
 
-  // Returns the records in order, one for each sort key. They are valid until release_pages() or the next cut. Throws
-  // ProofError if two records with one sort key differ.
+  std::size_t get_record_count() const { return record_count_; }
+
+  // Returns the records in order. They are valid until release_pages() or the next cut. Throws ProofError if two have
+  // the same sort key.
   SortedRecords sort() {
     if (raw_ranges_.empty() && !packed_ranges_.empty()) {
       if (const std::optional<PackedOrder> order = packed_sorter_.try_sort(packed_ranges_, record_count_))

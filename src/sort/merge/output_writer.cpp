@@ -33,22 +33,22 @@ void OutputWriter::write(std::uint64_t first_index, const SortedRecords& records
     times.sink_wait_seconds += stopwatch.get_seconds();
     Part part = fill_part(stripe, first_index, records, record_index, count, times);
 
-    const MutexLock lock(mutex_);
+    MutexLock lock(mutex_);
     stripe.parts.emplace(first_index, std::move(part));
     stripe.record_count += count;
-    while (!stripes_.empty() && stripes_.front().record_count == stripe_record_count_) submit_first_stripe(stop);
+    if (stripe.record_count == stripe_record_count_) complete_stripe(lock, stripe, stop);
     first_index += count;
     record_index += count;
   }
 }
 
 OutputSummary OutputWriter::finish(const std::stop_token& stop) {
-  const MutexLock lock(mutex_);
+  MutexLock lock(mutex_);
   if (stripes_.size() > 1) {
     throw ProofError("output stripe_index={} has record_count={}, expected {}", submitted_stripe_count_,
                      stripes_.front().record_count, stripe_record_count_);
   }
-  if (!stripes_.empty()) submit_first_stripe(stop);
+  if (!stripes_.empty()) complete_stripe(lock, stripes_.front(), stop);
   OutputSummary summary{tally_, order_checker_.get_first_key(), order_checker_.get_last_key()};
   if (tally_.record_count == 0) return summary;
   summary.first_sort_key = format_.encode_concatenated(summary.first_key, order_checker_.get_first_ordinal());
@@ -129,16 +129,26 @@ std::vector<std::optional<std::uint32_t>> OutputWriter::list_block_crcs(const St
   return crcs;
 }
 
-// After an exception the stripe stays first and never becomes complete, which holds back all later ones.
-void OutputWriter::submit_first_stripe(const std::stop_token& stop) {
+// One thread at a time submits, and also takes the stripes that others complete meanwhile. After an exception either
+// the stripe never becomes complete, or is_submitting_ stays set. Both hold back all later stripes.
+void OutputWriter::complete_stripe(MutexLock& lock, Stripe& stripe, const std::stop_token& stop) {
+  stripe.block_crcs = run_unlocked(lock, [&] {
+    stripe.buffer.resize(stripe.record_count * format_.get_record_size());
+    return list_block_crcs(stripe);
+  });
+  stripe.is_complete = true;
+  if (std::exchange(is_submitting_, true)) return;
+  while (!stripes_.empty() && stripes_.front().is_complete) submit_first_stripe(lock, stop);
+  is_submitting_ = false;
+}
+
+void OutputWriter::submit_first_stripe(MutexLock& lock, const std::stop_token& stop) {
   Stripe& stripe = stripes_.front();
-  stripe.buffer.resize(std::exchange(stripe.record_count, 0) * format_.get_record_size());
   for (const auto& [first_index, part] : stripe.parts) {
     order_checker_.append(part.order_checker);
     tally_ += part.tally;
   }
-  const std::vector<std::optional<std::uint32_t>> block_crcs = list_block_crcs(stripe);
-  sink_.submit(std::move(stripe.buffer), block_crcs, stop);
+  run_unlocked(lock, [&] { sink_.submit(std::move(stripe.buffer), stripe.block_crcs, stop); });
   stripes_.pop_front();
   ++submitted_stripe_count_;
 }

@@ -56,6 +56,9 @@ class OutputWriter {
     // By the output index of their first record.
     std::map<std::uint64_t, Part> parts;
     std::size_t record_count = 0;
+    // Set once it has all of its parts and its block_crcs.
+    bool is_complete = false;
+    std::vector<std::optional<std::uint32_t>> block_crcs;
   };
 
   Stripe& wait_for_stripe(std::uint64_t stripe_index, const std::stop_token& stop);
@@ -63,7 +66,9 @@ class OutputWriter {
                  std::size_t record_count, OutputTimes& times) const;
   void extend_fragments(Part& part, std::size_t offset, Bytes bytes) const;
   std::vector<std::optional<std::uint32_t>> list_block_crcs(const Stripe& stripe) const;
-  void submit_first_stripe(const std::stop_token& stop) REQUIRES(mutex_);
+  // These two release `lock` while they work.
+  void complete_stripe(MutexLock& lock, Stripe& stripe, const std::stop_token& stop) REQUIRES(mutex_);
+  void submit_first_stripe(MutexLock& lock, const std::stop_token& stop) REQUIRES(mutex_);
 
   const record::SortKeyFormat& format_;
   OutputSink& sink_;
@@ -77,6 +82,7 @@ class OutputWriter {
   std::deque<Stripe> stripes_ GUARDED_BY(mutex_);
   std::uint64_t submitted_stripe_count_ GUARDED_BY(mutex_) = 0;
   bool is_acquiring_ GUARDED_BY(mutex_) = false;
+  bool is_submitting_ GUARDED_BY(mutex_) = false;
   // Of the submitted stripes.
   record::OrderChecker order_checker_ GUARDED_BY(mutex_);
   record::Tally tally_ GUARDED_BY(mutex_);

@@ -9,7 +9,12 @@ void ParallelMerge::start_range(const UniqueOptions& unique) {
   writer_ = std::make_unique<OutputWriter>(context_.format, sink_,
                                            keeps_all ? record::EqualKeys::kAllowed : record::EqualKeys::kForbidden);
   if (!keeps_all) unique_filter_.emplace(context_.format, unique);
+  {
+    const MutexLock lock(cut_mutex_);
+    next_position_ = {};
+  }
   const MutexLock lock(output_mutex_);
+  reserved_slice_count_ = 0;
   reserved_record_count_ = 0;
 }
 
@@ -91,18 +96,16 @@ void ParallelMerge::merge_slices(RunMerger& merger, const Prefetcher& prefetcher
   MergeSlice slice(context_, thread_index);
   OutputTimes times;
   double sort_seconds = 0;
-  while (const std::optional<std::uint64_t> slice_index = cut_slice(merger, slice)) {
+  while (const std::optional<SlicePosition> position = cut_slice(merger, slice)) {
     const Stopwatch stopwatch;
     if (unique_filter_) {
       UniqueFilter::Selection selection = unique_filter_->select(slice.sort_tagged());
       sort_seconds += stopwatch.get_seconds();
-      const auto join = [&] { return unique_filter_->join(selection); };
-      write_selection(reserve_output(*slice_index, join, stop), selection, times, stop);
+      write_selection(reserve_output(position->slice_index, selection, stop), selection, times, stop);
     } else {
       const SortedRecords records = slice.sort();
       sort_seconds += stopwatch.get_seconds();
-      const auto count_records = [&] { return records.size(); };
-      writer_->write(reserve_output(*slice_index, count_records, stop), records, times, stop);
+      writer_->write(position->first_record_index, records, times, stop);
     }
     slice.release_pages();
     spiller_.report_merge_progress(prefetcher.get_held_page_count());
@@ -113,8 +116,8 @@ void ParallelMerge::merge_slices(RunMerger& merger, const Prefetcher& prefetcher
   report_.sink_wait_seconds += times.sink_wait_seconds;
 }
 
-// Returns the index of the slice, or nothing at the end.
-std::optional<std::uint64_t> ParallelMerge::cut_slice(RunMerger& merger, MergeSlice& slice) {
+// Returns nothing at the end.
+std::optional<ParallelMerge::SlicePosition> ParallelMerge::cut_slice(RunMerger& merger, MergeSlice& slice) {
   const MutexLock lock(cut_mutex_);
   // The flag stays set after an exception, which keeps the other threads out of the merger.
   if (std::exchange(has_ended_, true)) return std::nullopt;
@@ -122,18 +125,17 @@ std::optional<std::uint64_t> ParallelMerge::cut_slice(RunMerger& merger, MergeSl
   if (!try_read_runs([&] { merger.cut_slice(slice); })) return std::nullopt;
   report_.merge_seconds += stopwatch.get_seconds();
   has_ended_ = merger.is_finished();
-  return cut_slice_count_++;
+  return std::exchange(next_position_, {next_position_.slice_index + 1,
+                                        next_position_.first_record_index + slice.get_record_count()});
 }
 
-// Returns the output index of a slice's first record. It is known once all earlier slices have been filtered.
-// `count_records` is called in the order of the slices.
-std::uint64_t ParallelMerge::reserve_output(std::uint64_t slice_index,
-                                            const std::function<std::size_t()>& count_records,
+// Returns the output index of a slice's first selected record. It is known once all earlier slices have been filtered.
+std::uint64_t ParallelMerge::reserve_output(std::uint64_t slice_index, UniqueFilter::Selection& selection,
                                             const std::stop_token& stop) {
   MutexLock lock(output_mutex_);
   wait_until(output_reserved_, lock, stop,
              [&]() REQUIRES(output_mutex_) { return reserved_slice_count_ == slice_index; });
-  const std::size_t record_count = count_records();
+  const std::size_t record_count = unique_filter_->join(selection);
   ++reserved_slice_count_;
   output_reserved_.notify_all();
   return std::exchange(reserved_record_count_, reserved_record_count_ + record_count);

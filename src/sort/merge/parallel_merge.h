@@ -47,12 +47,18 @@ class ParallelMerge {
   const MergeReport& get_report() const { return report_; }
 
  private:
+  // The slices and records of the range that precede a slice, including records that the unique filter drops.
+  struct SlicePosition {
+    std::uint64_t slice_index = 0;
+    std::uint64_t first_record_index = 0;
+  };
+
   void merge_slices(RunMerger& merger, const Prefetcher& prefetcher, std::size_t thread_index,
                     const std::stop_token& stop);
-  std::optional<std::uint64_t> cut_slice(RunMerger& merger, MergeSlice& slice);
+  std::optional<SlicePosition> cut_slice(RunMerger& merger, MergeSlice& slice);
   bool try_read_runs(const std::function<void()>& read_runs);
   MergeLimit end_output_at(const std::byte* last_record);
-  std::uint64_t reserve_output(std::uint64_t slice_index, const std::function<std::size_t()>& count_records,
+  std::uint64_t reserve_output(std::uint64_t slice_index, UniqueFilter::Selection& selection,
                                const std::stop_token& stop);
   void write_selection(std::uint64_t first_index, const UniqueFilter::Selection& selection, OutputTimes& times,
                        const std::stop_token& stop);
@@ -68,10 +74,11 @@ class ParallelMerge {
 
   Mutex cut_mutex_;
   bool has_ended_ GUARDED_BY(cut_mutex_) = false;
-  std::uint64_t cut_slice_count_ GUARDED_BY(cut_mutex_) = 0;
+  SlicePosition next_position_ GUARDED_BY(cut_mutex_);
   // The merge threads change it under cut_mutex_, and the owner while none of them runs.
   MergeReport report_;
 
+  // Used only with a unique filter.
   Mutex output_mutex_;
   std::condition_variable_any output_reserved_;
   std::uint64_t reserved_slice_count_ GUARDED_BY(output_mutex_) = 0;
