@@ -48,7 +48,7 @@ struct MergeResult {
 // Returns the heap bytes, outside the arena, that one thread uses inside add_batch().
 std::size_t get_sort_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes);
 
-// Returns the heap bytes that all merge threads, or a spill, use in a store of at most settings.memory_bytes.
+// Returns the heap bytes that all merge threads, or all spills, use in a store of at most settings.memory_bytes.
 std::size_t get_merge_heap_bytes(const record::SortKeyFormat& format, const RunStoreSettings& settings);
 
 // Returns how many incompressible records with uniform keys a store holds without spilling, if they arrive in
@@ -58,7 +58,7 @@ std::size_t get_merge_heap_bytes(const record::SortKeyFormat& format, const RunS
 std::uint64_t estimate_record_capacity(const record::SortKeyFormat& format, const RunStoreSettings& settings);
 
 // An external sort of tagged records by sort key, whose merge can run while batches still arrive. Batches are sorted on
-// arrival and stay in memory. A background thread writes them to anonymous files only as fast as new batches need their
+// arrival and stay in memory. Background threads write them to anonymous files only as fast as new batches need their
 // pages, unless an early spill is requested, and once the merge has started, only while that waits at its limit.
 // Thread-safe.
 class RunStore {

@@ -13,6 +13,9 @@ constexpr std::size_t kMinSpillPageCount = 16;
 // not delay the merge.
 constexpr std::size_t kEarlySpillDivisor = 16;
 constexpr double kEarlySpillInputFraction = 0.9;
+// Spills run in parallel only while the final merge will have this much of the pool for each run on disk.
+constexpr double kMinPagesPerParallelRun = 16;
+constexpr double kMinSeeksPerParallelRun = 8;
 
 // Limits the pages held back for decompression to a fraction of the pool, and with it the fan-in of a spill.
 std::size_t get_max_decode_page_count(std::size_t pool_page_count) {
@@ -41,6 +44,26 @@ bool SpillPolicy::can_admit_batch() const {
 }
 
 SpillAction SpillPolicy::choose_action() const {
+  const SpillAction action = choose_serial_action();
+  if (state_.busy_thread_count == 0) return action;
+  if (action != SpillAction::kWriteSlice) return SpillAction::kNone;
+  if (!state_.idle_spill_slots.empty()) return action;
+  const bool may_begin_spill =
+      is_spilling_in_bulk() && !state_.runs.memory_runs.empty() && state_.open_spill_count < choose_spill_count();
+  return may_begin_spill ? SpillAction::kBeginSpill : SpillAction::kNone;
+}
+
+// Returns how many spills of the oldest runs may be open at once. They divide the pool, and so multiply the runs.
+std::size_t SpillPolicy::choose_spill_count() const {
+  const double pages_per_run = std::max(kMinPagesPerParallelRun, kMinSeeksPerParallelRun * context_.seek_page_count);
+  const auto max_run_count = static_cast<std::size_t>(static_cast<double>(pool_page_count_) / pages_per_run);
+  const std::size_t pool_fill_count = 1 + (estimate_remaining_pages() + count_overrun_pages()) / pool_page_count_;
+  return std::clamp<std::size_t>(subtract_saturating(max_run_count, count_disk_runs()) / pool_fill_count, 1,
+                                 context_.spill_thread_count);
+}
+
+// Returns the action that follows once all threads are idle.
+SpillAction SpillPolicy::choose_serial_action() const {
   if (state_.merge_state == MergeState::kRunning) return SpillAction::kNone;
   if (state_.merge_state == MergeState::kPreparing) return choose_preparing_action();
   const std::size_t demand = count_batch_demand();
@@ -49,22 +72,23 @@ SpillAction SpillPolicy::choose_action() const {
 }
 
 SpillAction SpillPolicy::choose_freeing_action() const {
-  if (state_.has_open_spill) return SpillAction::kWriteSlice;
+  if (state_.open_spill_count > 0) return SpillAction::kWriteSlice;
   if (!state_.runs.memory_runs.empty()) return SpillAction::kBeginSpill;
   return state_.runs.has_loaded_disk_runs() ? SpillAction::kUnloadDiskRuns : SpillAction::kNone;
 }
 
 SpillAction SpillPolicy::choose_preparing_action() const {
   if (state_.building_batch_count > 0) return SpillAction::kNone;
+  const bool has_open_spill = state_.open_spill_count > 0;
   const bool exceeds_fan_in = count_disk_runs() > get_max_fan_in(context_, pool_page_count_);
   const std::size_t min_page_count = count_min_merge_pages();
   // The cost is flat near the best prefetch size, and every new run raises that size.
-  const std::size_t prefetch_page_count = count_missing_prefetch_pages(state_.has_open_spill ? 1 : 0.5);
-  const bool has_memory_runs = state_.has_open_spill || !state_.runs.memory_runs.empty();
+  const std::size_t prefetch_page_count = count_missing_prefetch_pages(has_open_spill ? 1 : 0.5);
+  const bool has_memory_runs = has_open_spill || !state_.runs.memory_runs.empty();
   if (exceeds_fan_in || available_page_count_ < min_page_count + (has_memory_runs ? prefetch_page_count : 0)) {
     if (const SpillAction action = choose_freeing_action(); action != SpillAction::kNone) return action;
   }
-  if (state_.has_open_spill) return SpillAction::kEndSpill;
+  if (has_open_spill) return SpillAction::kEndSpill;
   // Only runs that have not been loaded can have pending writes.
   const bool needs_writes = state_.runs.count_unloaded_runs() > 0 || free_page_count_ < min_page_count;
   if (needs_writes && state_.writing_page_count > 0) return SpillAction::kNone;
@@ -73,11 +97,14 @@ SpillAction SpillPolicy::choose_preparing_action() const {
 
 SpillSelection SpillPolicy::select_spill() const {
   const std::size_t spare_page_count = subtract_saturating(available_page_count_, context_.get_spill_reserve(1));
+  const std::size_t decode_page_count = std::min(spare_page_count, get_max_decode_page_count(pool_page_count_));
+  const std::size_t spill_count = is_spilling_in_bulk() ? choose_spill_count() : 1;
   // The spill reserve covers the first run.
   SpillSelection selection{
       .takes_oldest_runs = is_spilling_in_bulk(),
-      .max_decode_page_count =
-          std::min(spare_page_count, get_max_decode_page_count(pool_page_count_)) + kMaxBlockExpansion};
+      .max_decode_page_count = std::min(decode_page_count / spill_count,
+                                        subtract_saturating(decode_page_count, state_.open_spill_decode_page_count)) +
+                               kMaxBlockExpansion};
   std::size_t page_count = 0;
   if (state_.merge_state != MergeState::kPreparing) {
     page_count = std::max(subtract_saturating(count_reserved_pages() + count_batch_demand(), available_page_count_),
@@ -90,9 +117,9 @@ SpillSelection SpillPolicy::select_spill() const {
         2 * subtract_saturating(count_min_merge_pages() + count_missing_prefetch_pages(1), available_page_count_);
   }
   if (selection.takes_oldest_runs) {
-    selection.page_count =
-        page_count + count_overrun_pages() + state_.decode_page_count +
-        choose_prefetch_page_count(context_, count_disk_runs() + 1, state_.spilled_page_count + page_count);
+    page_count += count_overrun_pages() + state_.decode_page_count +
+                  choose_prefetch_page_count(context_, count_disk_runs() + 1, state_.spilled_page_count + page_count);
+    selection.page_count = divide_rounding_up(std::min(page_count, pool_page_count_), spill_count);
   } else {
     const std::size_t unplanned_page_count = is_spilling_early() ? 0 : state_.spilled_page_count;
     selection.page_count = std::max({page_count, unplanned_page_count / kSpillGrowthDivisor,
@@ -182,19 +209,19 @@ std::size_t SpillPolicy::count_batch_demand() const {
   const std::size_t waiting_page_count = state_.waiting_page_counts.empty() ? 0 : *state_.waiting_page_counts.rbegin();
   if (!is_spilling_in_bulk()) return waiting_page_count;
   // Writes are queued ahead of demand, but not for more input than is still expected.
-  const std::size_t demand = context_.batch_page_count + context_.spill_queue_page_count;
+  const std::size_t demand = context_.spill_thread_count * context_.batch_page_count + context_.spill_queue_page_count;
   return std::max(waiting_page_count,
                   count_overrun_pages() < demand ? std::min(demand, estimate_remaining_pages()) : demand);
 }
 
 std::size_t SpillPolicy::count_disk_runs() const {
-  return state_.runs.disk_runs.size() + (state_.has_open_spill ? 1 : 0);
+  return state_.runs.disk_runs.size() + state_.open_spill_count;
 }
 
 // Returns the free pages without which a merge of all runs could not proceed.
 std::size_t SpillPolicy::count_min_merge_pages() const {
   return choose_prefetch_budget().reserved_page_count + state_.runs.count_unloaded_runs() +
-         (state_.has_open_spill ? kMaxBlockExpansion : 0);
+         state_.open_spill_count * kMaxBlockExpansion;
 }
 
 // Returns the pages that prefetching lacks for `fraction` of its best size.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "sort/merge/merge_plan.h"
@@ -28,9 +29,14 @@ struct SpillState {
   std::size_t decode_page_count = 0;
   // Free pages that the running merge needs.
   std::size_t merge_reserve = 0;
-  bool has_open_spill = false;
-  // Written so far by the open spill.
+  // Spill threads that are inside an action.
+  std::size_t busy_thread_count = 0;
+  std::size_t open_spill_count = 0;
+  // The slots of the open spills that no thread is writing, in the order of their turns.
+  std::deque<std::size_t> idle_spill_slots;
+  // Of the open spills: the pages written so far, and their part of decode_page_count.
   std::size_t open_spill_page_count = 0;
+  std::size_t open_spill_decode_page_count = 0;
   std::size_t writing_page_count = 0;
   // Since the store was created, or since the merge has started.
   std::size_t spilled_page_count = 0;
@@ -79,6 +85,7 @@ class SpillPolicy {
   std::size_t count_reserved_pages() const;
   // Returns whether the pool has room for any waiting batch.
   bool can_admit_batch() const;
+  // Returns the action for an idle thread. Beside a busy one, it only begins and writes spills of the oldest runs.
   SpillAction choose_action() const;
   SpillSelection select_spill() const;
   // Returns the number of runs on disk that the next intermediate merge takes.
@@ -101,6 +108,8 @@ class SpillPolicy {
   std::size_t count_disk_runs() const;
   std::size_t count_min_merge_pages() const;
   std::size_t count_missing_prefetch_pages(double fraction) const;
+  std::size_t choose_spill_count() const;
+  SpillAction choose_serial_action() const;
   SpillAction choose_freeing_action() const;
   SpillAction choose_preparing_action() const;
 

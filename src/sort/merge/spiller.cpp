@@ -22,12 +22,14 @@ void Spiller::Monitor::end_write(std::size_t page_count, const std::exception_pt
   state.writing_page_count -= page_count;
   spiller_wakeup.notify_one();
   sorter_wakeup.notify_one();
+  write_ended.notify_one();
 }
 
 void Spiller::Monitor::fail(const std::exception_ptr& new_error) {
   const MutexLock lock(mutex);
   if (!error) error = new_error;
-  spiller_wakeup.notify_one();
+  spiller_wakeup.notify_all();
+  write_ended.notify_one();
   sorter_wakeup.notify_all();
   merge_wakeup.notify_one();
 }
@@ -38,15 +40,19 @@ void Spiller::Monitor::rethrow_error() const {
 
 Spiller::Spiller(const SortContext& context)
     : context_(context),
-      scratch_(context.disks, context.layout.page_size, std::bind_front(&Monitor::end_write, monitor_)) {
+      scratch_(context.disks, context.layout.page_size, std::bind_front(&Monitor::end_write, monitor_)),
+      spills_(context.spill_thread_count) {
   state_.expected_record_count = context.expected_record_count;
-  thread_->spawn("spill", [this](const std::stop_token& stop) {
-    try {
-      run_actions(stop);
-    } catch (...) {
-      if (!stop.stop_requested()) monitor_->fail(std::current_exception());
-    }
-  });
+  for (std::size_t slot = spills_.size(); slot-- > 0;) free_spill_slots_.push_back(slot);
+  for (std::size_t count = 0; count < context.spill_thread_count; ++count) {
+    threads_->spawn("spill", [this](const std::stop_token& stop) {
+      try {
+        run_actions(stop);
+      } catch (...) {
+        if (!stop.stop_requested()) monitor_->fail(std::current_exception());
+      }
+    });
+  }
 }
 
 Spiller::~Spiller() { finish(); }
@@ -144,10 +150,10 @@ void Spiller::return_runs(RunSet runs) {
 }
 
 SpillStatistics Spiller::finish() {
-  thread_.reset();
-  spill_.reset();
-  declared_writes_ = {};
+  threads_.reset();
+  spills_.clear();
   const MutexLock lock(monitor_->mutex);
+  declared_writes_ = {};
   is_finished_ = true;
   state_.runs = {};
   return statistics_;
@@ -167,7 +173,7 @@ void Spiller::mark_merge_started() {
 void Spiller::run_actions(const std::stop_token& stop) {
   MutexLock lock(monitor_->mutex);
   while (true) {
-    notify_runnable_threads();
+    if (make_policy().can_admit_batch()) monitor_->sorter_wakeup.notify_one();
     SpillAction action = SpillAction::kNone;
     wait_until(monitor_->spiller_wakeup, lock, stop, [&]() REQUIRES(monitor_->mutex) {
       action = make_policy().choose_action();
@@ -175,12 +181,14 @@ void Spiller::run_actions(const std::stop_token& stop) {
     });
     monitor_->rethrow_error();
     const Stopwatch stopwatch;
+    ++state_.busy_thread_count;
     if (action == SpillAction::kBeginSpill) begin_spill(lock, stop);
-    if (action == SpillAction::kWriteSlice) write_slice(lock);
-    if (action == SpillAction::kEndSpill) end_spill(lock);
+    if (action == SpillAction::kWriteSlice) continue_spill(lock, take_idle_spill());
+    if (action == SpillAction::kEndSpill) end_spill(lock, take_idle_spill());
     if (action == SpillAction::kUnloadDiskRuns) unload_disk_runs(lock, stop);
     if (action == SpillAction::kMergeDiskRuns) merge_disk_runs(lock, stop);
     if (action == SpillAction::kLendRuns) lend_runs();
+    --state_.busy_thread_count;
     statistics_.busy_seconds += stopwatch.get_seconds();
   }
 }
@@ -201,38 +209,56 @@ void Spiller::begin_spill(MutexLock& lock, const std::stop_token& stop) {
   declared_writes_ = context_.disks.declare_writes(policy.estimate_future_write_pages() * context_.layout.page_size);
   const auto take_runs = selection.takes_oldest_runs ? &RunSet::take_oldest_runs : &RunSet::take_highest_blocks;
   RunSet inputs{.memory_runs = (state_.runs.*take_runs)(selection.page_count, selection.max_decode_page_count)};
-  state_.decode_page_count = sum_decode_pages(state_.runs.memory_runs) + inputs.count_decode_pages();
-  open_spill(lock, std::move(inputs), choose_extent_page_count(context_, selection.page_count), stop);
-  while (spill_ && !selection.takes_oldest_runs) write_slice(lock);
+  const std::size_t slot =
+      open_spill(lock, std::move(inputs), choose_extent_page_count(context_, selection.page_count), stop);
+  if (selection.takes_oldest_runs) return continue_spill(lock, slot);
+  while (write_slice(lock, slot)) continue;
 }
 
-void Spiller::open_spill(MutexLock& lock, RunSet inputs, std::size_t extent_page_count, const std::stop_token& stop) {
-  state_.has_open_spill = true;
-  run_unlocked(lock, [&] {
-    spill_.emplace(
-        context_, scratch_, std::move(inputs),
-        Spill::Options{std::bind_front(&Spiller::write_extent, this), extent_page_count, statistics_.run_count++},
-        stop);
-  });
-  write_slice(lock);
+// Returns the slot of the new spill.
+std::size_t Spiller::open_spill(MutexLock& lock, RunSet inputs, std::size_t extent_page_count,
+                                const std::stop_token& stop) {
+  const std::size_t slot = free_spill_slots_.back();
+  free_spill_slots_.pop_back();
+  ++state_.open_spill_count;
+  state_.open_spill_decode_page_count += sum_decode_pages(inputs.memory_runs);
+  state_.decode_page_count = sum_decode_pages(state_.runs.memory_runs) + state_.open_spill_decode_page_count;
+  Spill::Options options{std::bind_front(&Spiller::write_extent, this), extent_page_count, statistics_.run_count++,
+                         slot};
+  run_unlocked(lock, [&] { spills_[slot].emplace(context_, scratch_, std::move(inputs), std::move(options), stop); });
+  return slot;
 }
 
-void Spiller::write_slice(MutexLock& lock) {
-  run_unlocked(lock, [&] { spill_->write_slice(); });
-  if (spill_->is_finished()) end_spill(lock);
+std::size_t Spiller::take_idle_spill() {
+  const std::size_t slot = state_.idle_spill_slots.front();
+  state_.idle_spill_slots.pop_front();
+  return slot;
+}
+
+void Spiller::continue_spill(MutexLock& lock, std::size_t slot) {
+  if (write_slice(lock, slot)) state_.idle_spill_slots.push_back(slot);
+}
+
+// Returns whether the spill is still open.
+bool Spiller::write_slice(MutexLock& lock, std::size_t slot) {
+  notify_runnable_threads();
+  Spill& spill = spills_[slot].value();
+  run_unlocked(lock, [&] { spill.write_slice(); });
+  if (!spill.is_finished()) return true;
+  end_spill(lock, slot);
+  return false;
 }
 
 // What the spill has not reached stays in memory.
-void Spiller::end_spill(MutexLock& lock) {
-  RunSet runs;
-  run_unlocked(lock, [&] {
-    runs = spill_->finish();
-    statistics_.busy_seconds -= spill_->get_read_wait_seconds();
-    spill_.reset();
-    declared_writes_ = {};
-  });
-  state_.has_open_spill = false;
-  state_.open_spill_page_count = 0;
+void Spiller::end_spill(MutexLock& lock, std::size_t slot) {
+  Spill& spill = spills_[slot].value();
+  RunSet runs = run_unlocked(lock, [&] { return spill.finish(); });
+  statistics_.busy_seconds -= spill.get_read_wait_seconds();
+  state_.open_spill_page_count -= runs.disk_runs.back().count_unread_pages();
+  state_.open_spill_decode_page_count -= spill.get_decode_page_count();
+  spills_[slot].reset();
+  free_spill_slots_.push_back(slot);
+  if (--state_.open_spill_count == 0) declared_writes_ = {};
   take_back_runs(std::move(runs));
 }
 
@@ -242,7 +268,7 @@ void Spiller::take_back_runs(RunSet runs) {
   state_.runs.append(std::move(runs));
   state_.runs.append(std::move(newer_runs));
   later_runs_.append(state_.runs.take_runs_beyond(limit_));
-  state_.decode_page_count = sum_decode_pages(state_.runs.memory_runs);
+  state_.decode_page_count = sum_decode_pages(state_.runs.memory_runs) + state_.open_spill_decode_page_count;
 }
 
 void Spiller::unload_disk_runs(MutexLock& lock, const std::stop_token& stop) {
@@ -265,14 +291,13 @@ void Spiller::merge_disk_runs(MutexLock& lock, const std::stop_token& stop) {
   std::ranges::sort(runs, std::greater(), &DiskRun::count_unread_pages);
   RunSet inputs;
   for (; inputs.disk_runs.size() < run_count; runs.pop_back()) inputs.disk_runs.push_back(std::move(runs.back()));
-  open_spill(lock, std::move(inputs), context_.extent_page_count, stop);
-  while (spill_) {
+  const std::size_t slot = open_spill(lock, std::move(inputs), context_.extent_page_count, stop);
+  while (write_slice(lock, slot)) {
     // A longer queue would take the pages of the prefetcher, and make its reads small.
-    wait_until(monitor_->spiller_wakeup, lock, stop, [&]() REQUIRES(monitor_->mutex) {
+    wait_until(monitor_->write_ended, lock, stop, [&]() REQUIRES(monitor_->mutex) {
       return monitor_->error || state_.writing_page_count <= context_.spill_queue_page_count;
     });
     monitor_->rethrow_error();
-    write_slice(lock);
   }
 }
 
@@ -284,8 +309,9 @@ ScratchExtent Spiller::write_extent(std::vector<Block> blocks) {
   state_.spilled_page_count += blocks.size();
   // The merge waits for a batch that waits for these pages.
   const bool is_urgent = state_.has_merge_started && !state_.waiting_page_counts.empty();
-  lock.unlock();
   declared_writes_.subtract(blocks.size() * context_.layout.page_size);
+  lock.unlock();
+  const MutexLock write_lock(write_mutex_);
   return scratch_.write(std::move(blocks), is_urgent);
 }
 

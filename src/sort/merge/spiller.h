@@ -22,8 +22,9 @@ struct BorrowedRuns {
   PrefetchBudget budget;
 };
 
-// Owns the runs of a store, and divides the pool between new batches and the final merge. Its thread writes runs to
-// disk, one slice at a time and only as SpillPolicy decides. Thread-safe.
+// Owns the runs of a store, and divides the pool between new batches and the final merge. Its threads write runs to
+// disk, one slice at a time and only as SpillPolicy decides. Each open spill merges its own runs into its own run on
+// disk, so they share only the pool and the scratch space; see journal/many-cores.md. Thread-safe.
 class Spiller {
  public:
   // `context` must outlive the spiller.
@@ -52,7 +53,7 @@ class Spiller {
   void return_runs(RunSet runs);
   void report_merge_error(const std::exception_ptr& error) { monitor_->fail(error); }
 
-  // Stops the thread and frees all runs. Only add_run() may follow.
+  // Stops the threads and frees all runs. Only add_run() may follow.
   SpillStatistics finish();
 
   // Only the borrower of the runs may use more than its page count.
@@ -66,6 +67,7 @@ class Spiller {
     std::condition_variable_any spiller_wakeup;
     std::condition_variable_any sorter_wakeup;
     std::condition_variable_any merge_wakeup;
+    std::condition_variable_any write_ended;
     SpillState state GUARDED_BY(mutex);
     std::exception_ptr error GUARDED_BY(mutex);
 
@@ -80,11 +82,13 @@ class Spiller {
   void mark_merge_started() REQUIRES(monitor_->mutex);
   void lend_runs() REQUIRES(monitor_->mutex);
   void begin_spill(MutexLock& lock, const std::stop_token& stop) REQUIRES(monitor_->mutex);
-  void write_slice(MutexLock& lock) REQUIRES(monitor_->mutex);
-  void end_spill(MutexLock& lock) REQUIRES(monitor_->mutex);
+  std::size_t take_idle_spill() REQUIRES(monitor_->mutex);
+  void continue_spill(MutexLock& lock, std::size_t slot) REQUIRES(monitor_->mutex);
+  bool write_slice(MutexLock& lock, std::size_t slot) REQUIRES(monitor_->mutex);
+  void end_spill(MutexLock& lock, std::size_t slot) REQUIRES(monitor_->mutex);
   void unload_disk_runs(MutexLock& lock, const std::stop_token& stop) REQUIRES(monitor_->mutex);
   void merge_disk_runs(MutexLock& lock, const std::stop_token& stop) REQUIRES(monitor_->mutex);
-  void open_spill(MutexLock& lock, RunSet inputs, std::size_t extent_page_count, const std::stop_token& stop)
+  std::size_t open_spill(MutexLock& lock, RunSet inputs, std::size_t extent_page_count, const std::stop_token& stop)
       REQUIRES(monitor_->mutex);
   void take_back_runs(RunSet runs) REQUIRES(monitor_->mutex);
 
@@ -103,13 +107,17 @@ class Spiller {
   std::optional<BorrowedRuns> lent_runs_ GUARDED_BY(monitor_->mutex);
   PrefetchBudget lent_budget_ GUARDED_BY(monitor_->mutex);
 
-  // Used by the spill thread until it ends.
-  ScratchSpace scratch_;
-  std::optional<Spill> spill_;
-  io::DeclaredBytes declared_writes_;
-  SpillStatistics statistics_;
+  io::DeclaredBytes declared_writes_ GUARDED_BY(monitor_->mutex);
+  SpillStatistics statistics_ GUARDED_BY(monitor_->mutex);
+  std::vector<std::size_t> free_spill_slots_ GUARDED_BY(monitor_->mutex);
 
-  std::optional<ThreadGroup> thread_{std::in_place};
+  // Serializes the writes of spills. Runs are read only while no other thread uses the scratch space.
+  Mutex write_mutex_;
+  ScratchSpace scratch_;
+  // By slot. A spill belongs to the thread that has opened it or has taken it from SpillState::idle_spill_slots.
+  std::vector<std::optional<Spill>> spills_;
+
+  std::optional<ThreadGroup> threads_{std::in_place};
 };
 
 }  // namespace pipesort::sort

@@ -23,7 +23,7 @@ struct RunStoreSettings {
   std::size_t batch_bytes = 2 * kMiB;
   // Threads that call add_batch(); at least 1.
   std::size_t thread_count = 1;
-  // Threads that merge() starts; at least 1.
+  // Threads that merge() starts; at least 1. Up to half as many spill.
   std::size_t merge_thread_count = 1;
   // The slice buffers of all merge threads take at most memory_bytes / slice_memory_divisor. More than kMinPageCount.
   std::size_t slice_memory_divisor = 192;

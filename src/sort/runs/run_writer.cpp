@@ -21,7 +21,7 @@ RunWriter::RunWriter(const SortContext& context, WriteExtent write_extent, std::
     : context_(context),
       write_extent_(std::move(write_extent)),
       stop_(std::move(stop)),
-      builder_(context),
+      builder_(context, context.spill_thread_count),
       extent_page_count_(extent_page_count),
       next_extent_page_count_(stagger_first_size(extent_page_count, run_number)) {}
 

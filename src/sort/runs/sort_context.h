@@ -19,7 +19,7 @@ struct SortContext : StoreGeometry {
         slice_buffers(packing.is_enabled ? arena->allocate(merge_thread_count * slice_buffer_size, stop) : Buffer()),
         pool(std::make_shared<BufferPool>(arena, layout.page_size, page_count, stop)) {}
 
-  // A spill uses the first buffer, since the final merge does not run meanwhile.
+  // Spills use the first buffers, since the final merge does not run meanwhile.
   MutableBytes get_slice_buffer(std::size_t thread_index) const {
     return slice_buffers.get_bytes().subspan(thread_index * slice_buffer_size, slice_buffer_size);
   }

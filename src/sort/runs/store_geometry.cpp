@@ -14,6 +14,8 @@ constexpr std::size_t kSliceRecordsPerRun = 96;
 constexpr std::size_t kMinSliceRecordCount = 4;
 // Without a few free pages, the first writes of a spill would be tiny.
 constexpr std::size_t kPagesPerSpillReservePage = 1024;
+// Further spill threads may reserve this part of the pool.
+constexpr std::size_t kSpillThreadReserveDivisor = 24;
 
 CompressionMode choose_compression(const RunStoreSettings& settings, const PageLayout& layout) {
   const bool fits_in_memory = settings.expected_bytes > 0 && settings.expected_bytes < settings.memory_bytes / 10 * 9;
@@ -75,6 +77,9 @@ StoreGeometry::StoreGeometry(const record::SortKeyFormat& format, const RunStore
   max_read_page_count = convert_to_pages(settings.read_request_bytes, SIZE_MAX);
   seek_page_count = static_cast<double>(settings.seek_bytes) / static_cast<double>(layout.page_size);
   expected_record_count = settings.expected_bytes / tagged_size;
+  // The disks read a byte for each that is spilled, so spills need half the rate of the merge.
+  spill_thread_count = std::clamp<std::size_t>(
+      merge_thread_count / 2, 1, 1 + page_count / kSpillThreadReserveDivisor / count_pages_held_by_spill());
 
   const std::uint64_t range_record_count = std::max<std::uint64_t>(expected_record_count, batch_record_count);
   const std::uint64_t input_record_count = std::max(settings.input_record_count, range_record_count);
@@ -93,7 +98,14 @@ std::size_t StoreGeometry::get_merge_reserve(std::size_t decode_page_count) cons
 
 std::size_t StoreGeometry::get_spill_reserve(std::size_t decode_page_count) const {
   return get_merge_reserve(decode_page_count) +
-         std::max(kMaxBlockExpansion, std::min(extent_page_count, page_count / kPagesPerSpillReservePage));
+         std::max(kMaxBlockExpansion, std::min(extent_page_count, page_count / kPagesPerSpillReservePage)) +
+         (spill_thread_count - 1) * count_pages_held_by_spill();
+}
+
+// Returns the most pages that an open spill withholds from the others: those of its slice, and an unwritten extent.
+std::size_t StoreGeometry::count_pages_held_by_spill() const {
+  const std::size_t decode_page_count = compression == CompressionMode::kOff ? 0 : kMaxBlockExpansion;
+  return get_merge_reserve(decode_page_count) + extent_page_count;
 }
 
 }  // namespace pipesort::sort

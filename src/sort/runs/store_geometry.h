@@ -32,7 +32,7 @@ struct StoreGeometry {
 
   // Returns the free pages that a merge needs, if its runs have a total decode_page_count of `decode_page_count`.
   std::size_t get_merge_reserve(std::size_t decode_page_count) const;
-  // The same for a merge into a run on disk. It also covers one run that `decode_page_count` does not include.
+  // The same for all merges into runs on disk. It also covers one run that `decode_page_count` does not include.
   std::size_t get_spill_reserve(std::size_t decode_page_count) const;
 
   PageLayout layout;
@@ -40,6 +40,8 @@ struct StoreGeometry {
   CompressionMode compression;
   std::size_t thread_count;
   std::size_t merge_thread_count;
+  // The most spills that are open at once. Each has a thread, and the slice buffer of a merge thread.
+  std::size_t spill_thread_count = 1;
   // The initial size of the pool.
   std::size_t page_count;
   // Of each merge thread, to sort its slice.
@@ -56,6 +58,9 @@ struct StoreGeometry {
   std::uint64_t expected_record_count;
   // Of a batch of incompressible records with uniform keys.
   double expected_block_record_count;
+
+ private:
+  std::size_t count_pages_held_by_spill() const;
 };
 
 }  // namespace pipesort::sort
