@@ -9,6 +9,8 @@ namespace {
 constexpr double kStaggerFactor = 1.9;
 // With few runs, memory must also hold enough requests to keep every disk busy.
 constexpr std::size_t kRequestsPerDisk = 4;
+// With more merge threads, the checksums of the blocks would make the serial cutting of slices their limit.
+constexpr std::size_t kMaxSelfVerifyingThreadCount = 2;
 
 BlockForecast make_forecast(std::span<const DiskRun> runs) {
   std::vector<const RunIndex*> indexes;
@@ -121,8 +123,9 @@ void Prefetcher::submit_read(std::size_t run_index, std::size_t page_count, bool
   DiskRun& run = runs_[run_index];
   ScratchExtent& unread = run.unread_extents.front();
   declared_reads_[unread.disk_index].subtract(page_count * context_.layout.page_size);
-  run.reads.push_back(
-      scratch_.read({unread.disk_index, unread.first_page_index, page_count}, std::move(pages), is_urgent));
+  const bool is_cut_limiting = context_.merge_thread_count > kMaxSelfVerifyingThreadCount;
+  run.reads.push_back(scratch_.read({unread.disk_index, unread.first_page_index, page_count}, std::move(pages),
+                                    is_urgent, is_cut_limiting ? VerifyingThread::kDisk : VerifyingThread::kConsumer));
   unread.first_page_index += page_count;
   unread.page_count -= page_count;
   if (unread.page_count == 0) run.unread_extents.pop_front();

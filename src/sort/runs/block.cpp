@@ -36,6 +36,12 @@ std::byte* get_trailer(const Buffer& page) { return page.get_bytes().last(kBlock
 std::byte* get_checksum(const Buffer& page) { return get_trailer(page) + offsetof(BlockTrailer, checksum); }
 Bytes get_checksummed_bytes(const Buffer& page) { return {page.data(), get_checksum(page)}; }
 
+BlockTrailer load_trailer(const Buffer& page) {
+  BlockTrailer trailer;
+  std::memcpy(&trailer, get_trailer(page), sizeof trailer);
+  return trailer;
+}
+
 std::uint32_t hash_block_id(std::uint64_t block_id) { return static_cast<std::uint32_t>(mix_bits(block_id)); }
 
 double estimate_waste_fraction(const PageLayout& layout, std::size_t memory_bytes) {
@@ -84,18 +90,26 @@ void bind_block_id(const Block& block, std::uint64_t block_id) {
   std::memcpy(get_checksum(block.page), &checksum, sizeof checksum);
 }
 
-Block parse_block(Buffer page, std::uint64_t block_id) {
+void verify_page(const Buffer& page, std::uint64_t block_id) {
   const Bytes bytes = get_checksummed_bytes(page);
   const std::uint32_t checksum = compute_dual_crc(bytes, compute_uncached_crc32(bytes)) ^ hash_block_id(block_id);
-  BlockTrailer trailer;
-  std::memcpy(&trailer, get_trailer(page), sizeof trailer);
+  const BlockTrailer trailer = load_trailer(page);
   if (trailer.checksum != checksum || trailer.version != kRunFormatVersion) {
     throw CorruptionError("run block has checksum={:08x} and version={}, expected checksum={:08x} and version={}",
                           trailer.checksum, trailer.version, checksum, kRunFormatVersion);
   }
+}
+
+Block load_verified_block(Buffer page) {
+  const BlockTrailer trailer = load_trailer(page);
   return {{trailer.first_prefix, trailer.min_ordinal, trailer.record_count, trailer.compressed_size, trailer.encoding,
            trailer.gap_bit_count, trailer.ordinal_bit_count},
           std::move(page)};
+}
+
+Block parse_block(Buffer page, std::uint64_t block_id) {
+  verify_page(page, block_id);
+  return load_verified_block(std::move(page));
 }
 
 }  // namespace pipesort::sort

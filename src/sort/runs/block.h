@@ -78,7 +78,13 @@ void seal_block(const Block& block);
 // Extends the checksum of a sealed block to `block_id`, so that it also detects a misplaced page. Call it once.
 void bind_block_id(const Block& block, std::uint64_t block_id);
 
-// Returns the block in a page that is sealed and bound to `block_id`. Throws CorruptionError.
+// Throws CorruptionError unless `page` is sealed and bound to `block_id`.
+void verify_page(const Buffer& page, std::uint64_t block_id);
+
+// Returns the block in a page that has passed verify_page().
+Block load_verified_block(Buffer page);
+
+// Combines the two.
 Block parse_block(Buffer page, std::uint64_t block_id);
 
 }  // namespace pipesort::sort

@@ -37,22 +37,48 @@ ScratchExtent ScratchSpace::write(std::vector<Block> blocks, bool is_urgent) {
   return extent;
 }
 
-PendingScratchRead ScratchSpace::read(const ScratchExtent& extent, std::vector<Buffer> pages, bool is_urgent) {
-  const auto shared_pages = std::make_shared<std::vector<Buffer>>(std::move(pages));
-  io::DiskRequest request = make_request(io::IoDirection::kRead, extent, shared_pages);
+PendingScratchRead ScratchSpace::read(const ScratchExtent& extent, std::vector<Buffer> pages, bool is_urgent,
+                                      VerifyingThread verifying_thread) {
+  PendingScratchRead read{extent, std::make_shared<std::vector<Buffer>>(std::move(pages)), {}, verifying_thread};
+  io::DiskRequest request = make_request(io::IoDirection::kRead, extent, read.pages);
   request.is_urgent = is_urgent;
-  return {extent, shared_pages, disks_.get_disk(extent.disk_index).submit(std::move(request))};
+  io::Disk& disk = disks_.get_disk(extent.disk_index);
+  io::DiskCallback callback = read.completion.make_callback();
+  if (verifying_thread == VerifyingThread::kDisk) {
+    // An abandoned read needs no verification, and must not keep its pages.
+    callback = [complete = std::move(callback), weak_pages = std::weak_ptr(read.pages),
+                verifier = make_verifier(extent)](io::DiskResult result) {
+      try {
+        if (const auto read_pages = weak_pages.lock(); read_pages && !result.error) {
+          for (std::size_t index = 0; index < read_pages->size(); ++index) verifier.verify((*read_pages)[index], index);
+        }
+      } catch (const CorruptionError&) {
+        result.error = std::current_exception();
+      }
+      complete(result);
+    };
+  }
+  disk.submit(std::move(request), std::move(callback));
+  return read;
 }
 
 Block ScratchSpace::take_block(const PendingScratchRead& read, std::size_t index) const {
-  try {
-    // After a short read the page has stale contents, which fail the checksum.
-    return parse_block(std::move((*read.pages)[index]), get_block_id(read.extent, index));
-  } catch (const CorruptionError& error) {
-    throw CorruptionError("scratch file in {}, offset={}: {}",
-                          disks_.get_disk(read.extent.disk_index).get_directory().string(),
-                          (read.extent.first_page_index + index) * page_size_, error.what());
-  }
+  Buffer page = std::move((*read.pages)[index]);
+  if (read.verifying_thread == VerifyingThread::kConsumer) make_verifier(read.extent).verify(page, index);
+  return load_verified_block(std::move(page));
+}
+
+ScratchSpace::ExtentVerifier ScratchSpace::make_verifier(const ScratchExtent& extent) const {
+  return {disks_.get_disk(extent.disk_index).get_directory().string(), extent.first_page_index,
+          get_block_id(extent, /*index=*/0)};
+}
+
+// After a short read the page has stale contents, which fail the checksum.
+void ScratchSpace::ExtentVerifier::verify(const Buffer& page, std::size_t index) const try {
+  verify_page(page, first_block_id + index);
+} catch (const CorruptionError& error) {
+  throw CorruptionError("scratch file in {}, offset={}: {}", directory, (first_page_index + index) * page.size(),
+                        error.what());
 }
 
 void ScratchSpace::release(const ScratchExtent& extent) {

@@ -19,11 +19,20 @@ struct ScratchExtent {
   std::size_t page_count = 0;
 };
 
+// The thread that verifies the checksums of a read.
+enum class VerifyingThread : std::uint8_t {
+  // The caller of ScratchSpace::take_block(), which then has the page in its cache.
+  kConsumer,
+  // The disk's, which takes the work out of the serial part of a merge on several threads.
+  kDisk,
+};
+
 // Pages that a disk is filling. They stay allocated until the read has ended, even if this object is destroyed.
 struct PendingScratchRead {
   ScratchExtent extent;
   std::shared_ptr<std::vector<Buffer>> pages;
   io::DiskFuture completion;
+  VerifyingThread verifying_thread = VerifyingThread::kConsumer;
 };
 
 // Holds the blocks of a run store in one anonymous, append-only file for each disk. Not thread-safe.
@@ -39,8 +48,10 @@ class ScratchSpace {
   // Submits one write of the sealed `blocks` to the disk that the disk set chooses. Throws IoError.
   ScratchExtent write(std::vector<Block> blocks, bool is_urgent);
 
-  // Submits a read of `extent`, whose write must have ended, into one page for each of its blocks.
-  PendingScratchRead read(const ScratchExtent& extent, std::vector<Buffer> pages, bool is_urgent);
+  // Submits a read of `extent`, whose write must have ended, into one page for each of its blocks. If the disk's
+  // thread finds a wrong checksum, the read fails with CorruptionError.
+  PendingScratchRead read(const ScratchExtent& extent, std::vector<Buffer> pages, bool is_urgent,
+                          VerifyingThread verifying_thread = VerifyingThread::kConsumer);
 
   // Returns the block at `index` of `read`, which must have succeeded. Throws CorruptionError.
   Block take_block(const PendingScratchRead& read, std::size_t index) const;
@@ -58,6 +69,16 @@ class ScratchSpace {
     ScratchExtent extent;
   };
 
+  // Verifies the pages of one extent. It may outlive the scratch space.
+  struct ExtentVerifier {
+    void verify(const Buffer& page, std::size_t index) const;
+
+    std::string directory;
+    std::uint64_t first_page_index = 0;
+    std::uint64_t first_block_id = 0;
+  };
+
+  ExtentVerifier make_verifier(const ScratchExtent& extent) const;
   io::DiskRequest make_request(io::IoDirection direction, const ScratchExtent& extent,
                                const std::shared_ptr<std::vector<Buffer>>& pages) const;
   std::uint64_t get_block_id(const ScratchExtent& extent, std::size_t index) const;
