@@ -29,6 +29,31 @@ TEST_F(DiskSetTest, WritesAvoidFailedAndFullDisks) {
   EXPECT_EQ(disks.get_bytes_per_second(), 0);
 }
 
+TEST_F(DiskSetTest, ReusesOnlyRecentAndAmpleFreeSpace) {
+  class ReportingDevice final : public Device {
+   public:
+    std::size_t execute(const DiskOperation& /*operation*/, const std::stop_token& /*stop*/) override { return 0; }
+    std::size_t get_queue_depth() const override { return 1; }
+    std::uint64_t get_available_bytes(const std::filesystem::path& /*directory*/) override {
+      ++query_count;
+      return available_bytes;
+    }
+    std::atomic<std::uint64_t> available_bytes = 100 * kGiB;
+    std::atomic<std::size_t> query_count = 0;
+  };
+  auto owner = std::make_unique<ReportingDevice>();
+  ReportingDevice& device = *owner;
+  const Disk disk({directory}, std::move(owner));
+  for (int count = 0; count < 10'000; ++count) ASSERT_EQ(disk.estimate_available_bytes(), 100 * kGiB);
+  EXPECT_LT(device.query_count, 5000);
+
+  device.available_bytes = kGiB;
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  EXPECT_EQ(disk.estimate_available_bytes(), kGiB);
+  device.available_bytes = 0;
+  EXPECT_EQ(disk.estimate_available_bytes(), 0);
+}
+
 TEST_F(DiskSetTest, WritesAvoidADiskWithDeclaredReadsUntilTheyAreWithdrawn) {
   DiskSet disks({{directory}, {directory}, {directory}});
   DeclaredBytes reads = disks.get_disk(1).declare_reads(kGiB);

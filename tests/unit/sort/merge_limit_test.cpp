@@ -7,6 +7,7 @@
 #include "sort/partition/key_range.h"
 #include "sort/run_store_fixture.h"
 #include "sort/runs/merge_limit.h"
+#include "sort/runs/store_geometry.h"
 #include "util/concurrency/wait.h"
 
 namespace pipesort::sort {
@@ -208,6 +209,37 @@ TEST_P(SeededMergeLimitTest, MatchesStableSortForRandomLimitsAndSettings) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededMergeLimitTest, testing::Range<std::uint64_t>(0, 48));
+
+using ParallelSpillTest = SeededMergeLimitTest;
+
+// The merge starts at a limit while spills are open, and later batches need further spills.
+TEST_P(ParallelSpillTest, MatchesStableSort) {
+  constexpr std::array<const char*, 4> kDistributions = {"uniform", "payments", "sorted", "heavy-keys"};
+  const std::uint64_t seed = GetParam();
+  Random random(seed);
+  if (seed % 3 == 2) format_ = record::SortKeyFormat(100, {{.offset = 99, .length = 1}, {.offset = 0, .length = 9}});
+  set_records(record::generate_records({kDistributions[seed % kDistributions.size()], 100, 250'000, seed}));
+  open_store({.memory_bytes = 10 * kMiB,
+              .batch_bytes = draw_between(random, 60 * kKiB, 400 * kKiB),
+              .merge_thread_count = 8,
+              .spill_request_bytes = draw_between(random, 1, 32 * kKiB),
+              .spill_queue_bytes = draw_between(random, 0, kMiB),
+              .seek_bytes = 0,
+              .compression = seed % 2 == 1 ? CompressionMode::kAlways : CompressionMode::kOff,
+              .expected_bytes = tagged_.size() * draw_between(random, 0, 4) / 2});
+  ASSERT_GT(StoreGeometry(format_, settings_).spill_thread_count, 1);
+
+  const std::size_t limit_rank = draw_between(random, 1, ranks_.size() - 1);
+  const auto is_early = [&](std::size_t ordinal, std::size_t rank) { return rank < limit_rank || ordinal % 8 != 0; };
+  add_selected(is_early, 4);
+  store_->raise_merge_limit(get_sort_key(limit_rank));
+  start_merge(1000);
+  add_selected(std::not_fn(is_early), 4);
+  store_->finish_input();
+  EXPECT_GT(finish_merge(ranks_.size()).spilled_bytes, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ParallelSpillTest, testing::Range<std::uint64_t>(0, 12));
 
 // Calls `on_stripe` with the number of each submitted stripe.
 class ObservedSink : public CollectingSink {

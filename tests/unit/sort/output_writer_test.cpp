@@ -136,6 +136,26 @@ TEST_F(OutputWriterTest, DoesNotSubmitStripeWithMisorderedParts) {
   EXPECT_TRUE(sink.get_records().empty());
 }
 
+TEST_F(OutputWriterTest, AcceptsLaterStripesWhileTheSinkTakesOne) {
+  class ReentrantSink final : public CollectingSink {
+   public:
+    using CollectingSink::CollectingSink;
+    void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& stop) override {
+      CollectingSink::submit(std::move(stripe), block_crcs, stop);
+      if (on_first_stripe) std::exchange(on_first_stripe, nullptr)();
+    }
+    std::function<void()> on_first_stripe;
+  };
+  ReentrantSink sink(kRecordSize, kStripeRecordCount);
+  OutputWriter writer(format_, sink);
+  sink.on_first_stripe = [&] {
+    write_part(writer, kStripeRecordCount, kStripeRecordCount);
+    EXPECT_EQ(sink.get_submitted_stripe_count(), 1);
+  };
+  write_part(writer, 0, kStripeRecordCount);
+  EXPECT_EQ(sink.get_submitted_stripe_count(), 2);
+}
+
 TEST_F(OutputWriterTest, DetectsGapBetweenParts) {
   CollectingSink sink(kRecordSize, kStripeRecordCount);
   OutputWriter writer(format_, sink);

@@ -121,11 +121,29 @@ TEST_F(RunStoreTest, RejectsRepeatedSortKeyWithAnotherPayload) {
   EXPECT_THROW(merge_and_discard(), ProofError);
 }
 
+// The disk's thread verifies the blocks for three merge threads, and a single one does that itself.
 TEST_F(RunStoreTest, DetectsCorruptRun) {
-  open_store(kSmallSettings, 1);
-  add_records(tag_records(record::generate_records({.record_count = 100'000}), 100));
-  std::fstream(list_scratch_files().at(0), std::ios::in | std::ios::out).seekp(100'000) << "corrupt";
-  EXPECT_THROW(merge_and_discard(), CorruptionError);
+  for (const std::size_t merge_thread_count : {1, 3}) {
+    RunStoreSettings settings = kSmallSettings;
+    settings.merge_thread_count = merge_thread_count;
+    open_store(settings, 1);
+    add_records(tag_records(record::generate_records({.record_count = 100'000}), 100));
+    std::fstream(list_scratch_files().at(0), std::ios::in | std::ios::out).seekp(100'000) << "corrupt";
+    EXPECT_THROW(merge_and_discard(), CorruptionError) << "merge_thread_count=" << merge_thread_count;
+  }
+}
+
+TEST_F(RunStoreTest, SpillsOnSeveralThreadsOnlyIfSeeksAreCheap) {
+  const ByteVector records = record::generate_records({.record_count = 300'000});
+  RunStoreSettings settings = kSmallSettings;
+  settings.memory_bytes = 10 * kMiB;
+  settings.merge_thread_count = 8;
+  settings.spill_request_bytes = 16 * kKiB;
+  const std::uint32_t parallel_run_count = sort_and_compare(records, settings).run_count;
+  settings.seek_bytes = 512 * kKiB;
+  const std::uint32_t serial_run_count = sort_and_compare(records, settings).run_count;
+  EXPECT_LE(serial_run_count, 5);
+  EXPECT_GT(parallel_run_count, 6);
 }
 
 TEST_F(RunStoreTest, ReturnsMemoryAndLeavesNoFiles) {
