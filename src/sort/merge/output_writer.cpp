@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "util/concurrency/blocked_time.h"
 #include "util/concurrency/wait.h"
 #include "util/crc32.h"
 
@@ -65,12 +66,17 @@ OutputWriter::Stripe& OutputWriter::wait_for_stripe(std::uint64_t stripe_index, 
     if (is_acquired()) return stripes_.at(stripe_index - submitted_stripe_count_);
     is_acquiring_ = true;
     lock.unlock();
-    Stripe stripe{.buffer = sink_.acquire(stop)};
+    Stripe stripe{.buffer = acquire_buffer(stop)};
     lock.lock();
     stripes_.push_back(std::move(stripe));
     is_acquiring_ = false;
     stripe_acquired_.notify_all();
   }
+}
+
+Buffer OutputWriter::acquire_buffer(const std::stop_token& stop) {
+  const ScopedBlock block(Blocker::kOutput);
+  return sink_.acquire(stop);
 }
 
 // Writes `record_count` of `records`, from `record_index` on, at `first_index` of the output.

@@ -62,6 +62,7 @@ class OutputWriter {
   };
 
   Stripe& wait_for_stripe(std::uint64_t stripe_index, const std::stop_token& stop);
+  Buffer acquire_buffer(const std::stop_token& stop);
   Part fill_part(Stripe& stripe, std::uint64_t first_index, const SortedRecords& records, std::size_t record_index,
                  std::size_t record_count, OutputTimes& times) const;
   void extend_fragments(Part& part, std::size_t offset, Bytes bytes) const;

@@ -125,8 +125,8 @@ std::optional<ParallelMerge::SlicePosition> ParallelMerge::cut_slice(RunMerger& 
   if (!try_read_runs([&] { merger.cut_slice(slice); })) return std::nullopt;
   report_.merge_seconds += stopwatch.get_seconds();
   has_ended_ = merger.is_finished();
-  return std::exchange(next_position_, {next_position_.slice_index + 1,
-                                        next_position_.first_record_index + slice.get_record_count()});
+  return std::exchange(next_position_,
+                       {next_position_.slice_index + 1, next_position_.first_record_index + slice.get_record_count()});
 }
 
 // Returns the output index of a slice's first selected record. It is known once all earlier slices have been filtered.

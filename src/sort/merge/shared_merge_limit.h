@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "sort/runs/merge_limit.h"
+#include "util/concurrency/blocked_time.h"
 #include "util/concurrency/mutex.h"
 #include "util/concurrency/wait.h"
 
@@ -45,6 +46,7 @@ class SharedMergeLimit {
     if (!is_decided()) {
       report_waiting_(true);
       is_waiting_ = true;
+      const ScopedBlock block(Blocker::kInput);
       changed_.wait(lock, stop, is_decided);
       is_waiting_ = false;
     }

@@ -214,9 +214,7 @@ std::size_t SpillPolicy::count_batch_demand() const {
                   count_overrun_pages() < demand ? std::min(demand, estimate_remaining_pages()) : demand);
 }
 
-std::size_t SpillPolicy::count_disk_runs() const {
-  return state_.runs.disk_runs.size() + state_.open_spill_count;
-}
+std::size_t SpillPolicy::count_disk_runs() const { return state_.runs.disk_runs.size() + state_.open_spill_count; }
 
 // Returns the free pages without which a merge of all runs could not proceed.
 std::size_t SpillPolicy::count_min_merge_pages() const {

@@ -1,5 +1,6 @@
 #include "sort/merge/spiller.h"
 
+#include "util/concurrency/blocked_time.h"
 #include "util/concurrency/wait.h"
 
 namespace pipesort::sort {
@@ -71,6 +72,7 @@ std::vector<Buffer> Spiller::acquire_pages(std::size_t record_count, const std::
   if (!try_acquire()) {
     const auto request = state_.waiting_page_counts.insert(page_count);
     notify_runnable_threads();
+    const ScopedBlock block(Blocker::kMemory);
     monitor_->sorter_wakeup.wait(lock, stop, try_acquire);
     state_.waiting_page_counts.erase(request);
   }

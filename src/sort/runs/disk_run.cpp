@@ -1,5 +1,7 @@
 #include "sort/runs/disk_run.h"
 
+#include "util/concurrency/blocked_time.h"
+
 namespace pipesort::sort {
 
 std::size_t DiskRun::count_prefetched_pages() const {
@@ -13,6 +15,8 @@ double DiskRun::load_block(ScratchSpace& scratch, const std::stop_token& stop) {
   double wait_seconds = 0;
   if (loaded_count == 0) {
     const Stopwatch stopwatch;
+    std::optional<ScopedBlock> block;
+    if (!read.completion.is_ready()) block.emplace(Blocker::kRuns);
     read.completion.wait(stop);
     wait_seconds = stopwatch.get_seconds();
     scratch.release(read.extent);
