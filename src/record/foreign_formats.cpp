@@ -2,7 +2,6 @@
 
 #include <endian.h>
 #include <fmt/format.h>
-#include <isa-l/igzip_lib.h>
 
 #include <algorithm>
 #include <array>
@@ -11,13 +10,11 @@
 #include <cmath>
 #include <cstring>
 #include <map>
-#include <memory>
 #include <numeric>
 #include <set>
-#include <vector>
 
+#include "record/compressed_streams.h"
 #include "record/text_lines.h"
-#include "util/numeric.h"
 
 namespace pipesort::record {
 namespace {
@@ -50,27 +47,20 @@ constexpr std::array kSignatures = {
     Signature{"bzip2", 0, "BZh0\x31\x41\x59\x26\x53\x59"sv, "\xF0\xFF\xFF\xFF\xFF\xFF\xFF"sv},
     Signature{"zip", 0, "PK\x03\x04\0\0\0\0\0\0"sv, "\xC0\xFF\0\0\0\xFF"sv},
     Signature{"7z", 0, "7z\xBC\xAF\x27\x1C"sv},
+    Signature{"lz4", 0, "LZ4Block"sv},
+    Signature{"Snappy", 0, "\xFF\x06\0\0sNaPpY"sv},
+    Signature{"Snappy", 0, "\x82SNAPPY\0"sv},
+    Signature{"lzop", 0, "\x89LZO\0\r\n\x1A\n"sv},
+    Signature{"lzip", 0, "LZIP\x01"sv},
+    Signature{"lzma", 0, "\x5D\0\0\0\0\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\0"sv,
+              "\0\0\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF"sv},
+    Signature{"RAR", 0, "Rar!\x1A\x07"sv},
     Signature{"tar", 257, "ustar\0\x30\x30"sv},
     Signature{"tar", 257, "ustar  \0"sv},
     Signature{"Parquet", 0, "PAR1\x15"sv},
+    Signature{"Arrow", 0, "ARROW1\0\0"sv},
+    Signature{"Hadoop SequenceFile", 0, "SEQ\x06\0org."sv, "\0\xFF\xFF\xFF\xFF"sv},
 };
-
-// The magic number of gzip has only 24 bits, so the data has to decompress too.
-bool is_gzip(std::string_view head) {
-  if (!head.starts_with("\x1F\x8B\x08")) return false;
-  std::vector<std::uint8_t> input(head.begin(), head.end());
-  std::vector<std::uint8_t> output(64 * kKiB);
-  const auto state = std::make_unique<inflate_state>();
-  isal_inflate_init(state.get());
-  state->crc_flag = ISAL_GZIP;
-  state->next_in = input.data();
-  state->avail_in = input.size();
-  state->next_out = output.data();
-  state->avail_out = output.size();
-  constexpr std::size_t kMinOutputSize = 256;
-  return isal_inflate(state.get()) == ISAL_DECOMP_OK &&
-         (state->block_state == ISAL_BLOCK_FINISH || state->total_out >= kMinOutputSize);
-}
 
 // A file of zstd or lz4 may begin with frames that have a magic number and a size, and that the decoder skips.
 std::string_view remove_skippable_frames(std::string_view head) {
@@ -231,7 +221,12 @@ std::optional<std::string> find_container_format(std::string_view file_head) {
   const auto* const signature =
       std::ranges::find_if(kSignatures, [&](const Signature& candidate) { return candidate.matches(head); });
   std::string_view name = signature != kSignatures.end() ? signature->name : "";
-  if (is_gzip(file_head)) name = "gzip";
+  if (is_gzip_stream(file_head)) name = "gzip";
+  if (is_zlib_stream(file_head)) name = "zlib (.deflate)";
+  if (is_lzw_stream(file_head)) name = "compress (.Z)";
+  if (is_hadoop_snappy_stream(file_head)) name = "Hadoop Snappy";
+  if (is_hadoop_lz4_stream(file_head)) name = "Hadoop lz4";
+  if (file_head.starts_with("Obj\x01") && file_head.find("avro.schema") != std::string_view::npos) name = "Avro";
   if (has_tar_checksum(file_head)) name = "tar";
   if (name.empty()) return std::nullopt;
   return fmt::format("data in {} format; extract the records first", name);

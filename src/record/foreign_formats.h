@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-// Recognizes content that is no sequence of fixed-size records. Random bytes match with a probability below 2^-35. Each
+// Recognizes content that is no sequence of fixed-size records. Random bytes match with a probability below 2^-32. Each
 // result names the format and the remedy, and never quotes the data.
 namespace pipesort::record {
 

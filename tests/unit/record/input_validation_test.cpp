@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "record/foreign_formats.h"
 #include "record/generator.h"
 
 namespace pipesort::record {
@@ -37,13 +38,32 @@ std::string draw_bytes(std::mt19937_64& random, std::size_t size) {
 
 TEST(InputValidationTest, RandomBytesPassWhateverTheyStartWith) {
   std::mt19937_64 random(1);
-  for (const std::string& prefix : {""s, "\n"s, "\x1F\x8B\x08\0\0\0\0\0\0\x03"s, "\xFF\xFE"s, "\xFE\xFF"s,
-                                    "\xEF\xBB\xBF"s, "\0\x08\0\0"s, "PK"s, "BZh9"s}) {
+  for (const std::string& prefix :
+       {""s, "\n"s, "\x1F\x8B\x08\0\0\0\0\0\0\x03"s, "\xFF\xFE"s, "\xFE\xFF"s, "\xEF\xBB\xBF"s, "\0\x08\0\0"s, "PK"s,
+        "BZh9"s, "\x78\x9C"s, "\x1F\x9D\x90"s, "\0\0\0\x40\0\0\0\x30"s}) {
     for (int trial = 0; trial < 2000; ++trial) {
       const std::size_t record_size = 10 + random() % 120;
       const std::string data = prefix + draw_bytes(random, (1 + random() % 8) * record_size - prefix.size());
       ASSERT_EQ(check_stream(data, {record_size}), "") << "trial=" << trial << " prefix_size=" << prefix.size();
     }
+  }
+}
+
+TEST(InputValidationTest, LongInputsThatStartLikeACompressedStreamPass) {
+  std::mt19937_64 random(4);
+  const std::vector<std::string> zlib_headers = {"\x78\x9C", "x^", "HK", "8O", "XG", "hC", "(S"};
+  const std::vector<std::string> alphabets = {"0123456789", "0 ", "ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789 ",
+                                              "\0\0\0\1\4"s};
+  for (int trial = 0; trial < 40'000; ++trial) {
+    // Sizes of a Hadoop block, or a zlib header.
+    std::string record = trial % 8 == 0 ? "\0\4\0\0\0\1\0\0"s : zlib_headers[random() % zlib_headers.size()];
+    const std::size_t alphabet_index = random() % (alphabets.size() + 1);
+    while (record.size() < 100) {
+      record += alphabet_index == alphabets.size()
+                    ? static_cast<char>(random())
+                    : alphabets[alphabet_index][random() % alphabets[alphabet_index].size()];
+    }
+    ASSERT_EQ(find_container_format(repeat(record, 164)), std::nullopt) << "trial=" << trial;
   }
 }
 
