@@ -7,6 +7,7 @@
 #include <iterator>
 #include <sstream>
 
+#include "io/output_path.h"
 #include "io/paths.h"
 #include "io/small_file.h"
 #include "net/security/certificate.h"
@@ -52,23 +53,25 @@ void write_private_file(const fs::path& path, std::string_view contents) {
   io::write_file_atomically(path, contents, io::kPrivateFileMode);
 }
 
-void copy_owner_and_mode(const fs::path& source, const FileDescriptor& destination) {
+// Unlike io::inherit_permissions() alone, this throws if a service could lose its access with the owner or the group.
+void copy_permissions(const fs::path& source, const FileDescriptor& destination) {
   io::FileSystem& file_system = io::get_file_system();
   struct stat status {};
-  if (!destination || file_system.stat(source, status) != 0) io::throw_errno("copy the owner and mode of", source);
-  // An owner need not be a member of a group that has no access, and could then not set it.
-  const gid_t group_id = (status.st_mode & S_IRWXG) != 0 ? status.st_gid : static_cast<gid_t>(-1);
-  if (file_system.fchown(destination.get(), status.st_uid, group_id) != 0 ||
-      file_system.fchmod(destination.get(), status.st_mode & ACCESSPERMS) != 0) {
-    io::throw_errno("copy the owner and mode of", source);
-  }
+  if (!destination || file_system.stat(source, status) != 0) io::throw_errno("copy the permissions of", source);
+  // An owner need not be a member of a group that grants no access, and could then not set it.
+  const bool grants_group_access = (status.st_mode >> 3 & ~status.st_mode & S_IRWXO) != 0;
+  const gid_t group_id = grants_group_access ? status.st_gid : static_cast<gid_t>(-1);
+  if (file_system.fchown(destination.get(), status.st_uid, group_id) != 0) io::throw_errno("copy the owner of", source);
+  io::inherit_permissions(destination.get(), source);
 }
 
-// The operator who rotates may be root, while the services read the files as another user.
+// The operator who rotates may be root, while the services read the files as other users, and etcd may read the key but
+// not the token. So each file gets the permissions of its namesake in `directory`, and a new one those of the token.
 FileWriter make_rotation_writer(const fs::path& directory) {
   return [directory](const fs::path& path, std::string_view contents) {
-    io::write_file_atomically(path, contents, io::kPrivateFileMode,
-                              std::bind_front(copy_owner_and_mode, directory / kTokenFile));
+    const fs::path namesake = directory / path.filename();
+    const fs::path source = io::is_present(namesake) ? namesake : directory / kTokenFile;
+    io::write_file_atomically(path, contents, io::kPrivateFileMode, std::bind_front(copy_permissions, source));
   };
 }
 
@@ -144,7 +147,7 @@ void prepare_rotation(const fs::path& directory, const std::vector<std::string>&
   const IssuedCertificate issued = issue_certificate(hosts);
   const fs::path next = directory / kNextDirectory;
   make_private_directory(next);
-  copy_owner_and_mode(directory, io::get_file_system().open(next, O_RDONLY | O_DIRECTORY | O_NOFOLLOW, 0));
+  copy_permissions(directory, io::get_file_system().open(next, O_RDONLY | O_DIRECTORY | O_NOFOLLOW, 0));
   const FileWriter write_file = make_rotation_writer(directory);
   write_generation(next, issued, write_file);
   write_file(directory / kCaFile, io::read_small_file(directory / kCaFile) + issued.ca);

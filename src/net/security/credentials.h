@@ -64,7 +64,7 @@ enum class RotationStage : std::uint8_t {
 // Advances the rotation of `directory` by one stage, and returns the stage reached. Consecutive stages interoperate, so
 // the operator distributes the directory and restarts the processes one by one after each call. The call that starts a
 // rotation issues a certificate for the current certificate's hosts and `added_hosts`; later calls refuse any.
-// Each file that it writes gets the owner, group and mode of the token's file.
+// Each file keeps its owner, group, mode and ACL.
 RotationStage rotate_credentials(const std::filesystem::path& directory,
                                  const std::vector<std::string>& added_hosts = {});
 

@@ -10,6 +10,7 @@ import threading
 
 import pytest
 
+from harness.acls import ACCESS_ACL, DEFAULT_ACL, make_acl, read_acl
 from harness.clients import NamedClient
 from harness.program import EXIT_UNAVAILABLE, run_pipesort
 from harness.records import make_records
@@ -86,3 +87,24 @@ def test_rotation_as_root_keeps_owner_and_mode(tmp_path, group_mode):
     for _ in range(3):
         run_pipesort("credentials", "rotate", "--directory", directory)
         assert list_permissions() == expected_permissions
+
+
+def test_rotation_keeps_the_acl_and_mode_of_each_file(tmp_path):
+    directory = tmp_path / "credentials"
+    run_pipesort("credentials", "create", "--directory", directory)
+    os.setxattr(directory, ACCESS_ACL, make_acl(SERVICE_USER_ID, owner_bits=7, user_bits=5))
+    os.setxattr(directory, DEFAULT_ACL, make_acl(SERVICE_USER_ID + 1))
+    os.setxattr(directory / "token", ACCESS_ACL, make_acl(SERVICE_USER_ID))
+    os.setxattr(directory / "key.pem", ACCESS_ACL, make_acl(SERVICE_USER_ID - 1))
+    (directory / "ca.pem").chmod(0o644)
+
+    def read_permissions(path):
+        return path.stat().st_mode, read_acl(path)
+
+    expected = {path.name: read_permissions(path) for path in directory.iterdir()}
+    expected["next"] = read_permissions(directory)
+    expected.update(retired_tokens=expected["token"], previous_token=expected["token"])
+    for _ in range(3):
+        run_pipesort("credentials", "rotate", "--directory", directory)
+        for path in directory.rglob("*"):
+            assert read_permissions(path) == expected[path.name], path
