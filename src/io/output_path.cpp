@@ -72,7 +72,16 @@ void reject_consumed_descriptor(const std::filesystem::path& path) {
 
 bool is_standard_input(const std::filesystem::path& path) { return find_input_descriptor(path) == STDIN_FILENO; }
 
+void reject_url(const std::filesystem::path& path, std::string_view role) {
+  const std::string& text = path.native();
+  const std::size_t scheme_size = text.find("://");
+  if (scheme_size == std::string::npos || text.find('/') < scheme_size || is_accessible(*path.begin())) return;
+  throw InvalidInputError("{} {} is a URL, but this command takes local paths; use a pipe with - as the {}", role, text,
+                          role);
+}
+
 OutputTarget resolve_output(const std::filesystem::path& path) {
+  reject_url(path, "output");
   if (is_standard_output(path)) return {path, duplicate_inherited_descriptor(STDOUT_FILENO, path)};
   const std::filesystem::path target = follow_links(path);
   const mode_t type = probe_file_type(path);

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <string_view>
 
 #include "util/file_descriptor.h"
 
@@ -23,7 +24,11 @@ std::filesystem::path follow_links(const std::filesystem::path& link);
 // Returns whether `path` is "-" or another name of standard output, other than /dev/null.
 bool is_standard_output(const std::filesystem::path& path);
 
-// Throws InvalidInputError if `path` is a directory, or a stream that cannot be opened.
+// Throws InvalidInputError if `path` is a URL, such as s3://bucket/key, unless its scheme names a local directory.
+// `role` is "input" or "output".
+void reject_url(const std::filesystem::path& path, std::string_view role);
+
+// Throws InvalidInputError if `path` is a URL, a directory, or a stream that cannot be opened.
 OutputTarget resolve_output(const std::filesystem::path& path);
 
 // Returns the inherited descriptor that the input `path` names, as "-", /dev/stdin and /dev/fd/3 do.

@@ -25,6 +25,7 @@ InputSource inspect_input_source(const std::string& path, const struct stat& sta
 }
 
 struct stat VisitedPaths::visit_path(const std::string& path) {
+  io::reject_url(path, "input");
   struct stat status {};
   io::FileSystem& file_system = io::get_file_system();
   if (path == "-" ? file_system.fstat(STDIN_FILENO, status) != 0

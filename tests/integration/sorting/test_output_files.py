@@ -1,6 +1,7 @@
 """What `get` and `sort-file` do to the file or stream that they write."""
 
 import os
+import shutil
 import signal
 import stat
 import struct
@@ -9,17 +10,15 @@ from fcntl import F_GETPIPE_SZ, fcntl, ioctl
 from termios import FIONREAD
 
 import pytest
+from harness.acls import ACCESS_ACL, DEFAULT_ACL, make_acl
 from harness.mounts import mount_bindfs, requires_fuse
 from harness.program import BINARY, EXIT_INVALID_INPUT, EXIT_REFUSED, Invocation, run_pipesort
 from harness.records import make_records, sort_records
 from harness.waiting import wait_until
 
 RECORDS = sort_records(make_records(30_000))
-ACL_NAME = "system.posix_acl_access"
 OTHER_ID = 61001
-# Tag, permissions and ID: the owner reads and writes, and the user OTHER_ID reads.
-ACL_ENTRIES = [(0x01, 6, -1), (0x02, 4, OTHER_ID), (0x04, 0, -1), (0x10, 4, -1), (0x20, 0, -1)]
-ACL = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in ACL_ENTRIES)
+ACL = make_acl(OTHER_ID)
 
 
 @pytest.fixture(params=["get", "sort-file"])
@@ -81,12 +80,12 @@ def test_replaced_file_keeps_its_owner_group_and_mode(start_writer, tmp_path):
 def test_replaced_file_keeps_its_acl_and_gains_none(start_writer, tmp_path):
     for name in ("shared", "plain"):
         (tmp_path / name).touch(mode=0o640)
-    os.setxattr(tmp_path / "shared", ACL_NAME, ACL)
+    os.setxattr(tmp_path / "shared", ACCESS_ACL, ACL)
     start_writer(tmp_path / "shared").wait()
-    assert os.getxattr(tmp_path / "shared", ACL_NAME) == ACL
-    os.setxattr(tmp_path, "system.posix_acl_default", ACL)
+    assert os.getxattr(tmp_path / "shared", ACCESS_ACL) == ACL
+    os.setxattr(tmp_path, DEFAULT_ACL, ACL)
     start_writer(tmp_path / "plain").wait()
-    assert ACL_NAME not in os.listxattr(tmp_path / "plain")
+    assert ACCESS_ACL not in os.listxattr(tmp_path / "plain")
 
 
 def test_dangling_link_is_followed(start_writer, tmp_path):
@@ -164,3 +163,27 @@ def test_path_is_literal(tmp_path, input_name, output_name):
         (tmp_path / name).write_bytes(content)
     Invocation(["sort-file", input_name, output_name, "--replace"], cwd=tmp_path).wait()
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {**contents, output_name: RECORDS[:1000]}
+
+
+@pytest.mark.skipif(shutil.which("strace") is None, reason="strace injects the error")
+def test_sort_file_publishes_on_a_file_system_without_rename_flags(tmp_path):
+    (tmp_path / "input").write_bytes(RECORDS)
+    tracer = ["strace", "-f", "-o", "/dev/null", "-e", "trace=renameat2", "-e", "inject=renameat2:error=EINVAL"]
+    # LeakSanitizer does not work under ptrace.
+    environment = {**os.environ, "ASAN_OPTIONS": "detect_leaks=0"}
+    subprocess.run([*tracer, BINARY, "sort-file", "input", "output"], cwd=tmp_path, env=environment, check=True)
+    assert sorted(os.listdir(tmp_path)) == ["input", "output"]
+    assert (tmp_path / "output").read_bytes() == RECORDS
+
+
+def test_url_is_not_called_a_missing_file(cluster, tmp_path):
+    cluster.put_bytes("input", RECORDS)
+    (tmp_path / "input").write_bytes(RECORDS)
+    url = "s3://bucket/key"
+    commands = [["put", "other", url], ["get", "input", url], ["sort-file", url, "-"], ["sort-file", "input", url]]
+    for arguments in commands:
+        result = cluster.spawn(*arguments, cwd=tmp_path).wait(expected_exit_code=EXIT_INVALID_INPUT)
+        assert f"{url} is a URL, but this command takes local paths" in result.stderr
+    (tmp_path / "s3:" / "bucket").mkdir(parents=True)
+    cluster.spawn("get", "input", url, cwd=tmp_path).wait()
+    assert cluster.spawn("sort-file", url, "-", cwd=tmp_path).wait().stdout == RECORDS
