@@ -11,6 +11,9 @@ namespace pipesort::coordinator {
 class ClientTable {
  public:
   ClientTable(TermState& term, Membership& membership, const std::vector<pb::ClientStatus>& records);
+  // Takes its entries out of `entries`.
+  ClientTable(TermState& term, Membership& membership, catalog::CatalogEntries& entries)
+      : ClientTable(term, membership, take_catalog_entries<pb::ClientStatus>(entries, kClientPrefix)) {}
 
   // Stages the first use of a token. Throws AuthenticationError if it has been revoked.
   void stage_use(const net::ClientIdentity& client);

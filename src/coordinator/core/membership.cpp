@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/core/worker_identities.h"
 #include "coordinator/health/slow_parts.h"
 #include "io/disk/disk_limits.h"
 #include "storage/files/damage_log.h"
@@ -14,7 +15,7 @@ namespace pipesort::coordinator {
 namespace {
 
 constexpr std::size_t kMaxWorkerCount = 16384;
-constexpr std::size_t kMaxSupersededIncarnationCount = 8;
+constexpr std::size_t kMaxSupersededCount = 8;
 constexpr std::size_t kMaxFormerDiskCount = 256;
 constexpr double kMinIsolationTimeoutFactor = 0.5;
 
@@ -35,12 +36,6 @@ pb::WorkerRecord make_record(const WorkerInfo& worker, bool is_awaited) {
   record.set_displaced_address(worker.displaced_address);
   if (worker.slowness) *record.mutable_slowness() = *worker.slowness;
   return record;
-}
-
-bool has_common_disk(const WorkerInfo& worker, const pb::Registration& registration) {
-  return std::ranges::any_of(registration.disks(), [&](const pb::DiskStatus& disk) {
-    return disk.disk_id() != 0 && std::ranges::count(worker.disks, disk.disk_id(), &pb::DiskStatus::disk_id) > 0;
-  });
 }
 
 // Returns the ID that the worker has stored for itself.
@@ -238,7 +233,7 @@ void Membership::check_name_conflict(const pb::Registration& registration) {
 
 void Membership::Session::supersede_incarnation(std::uint64_t incarnation) {
   superseded_incarnations.push_back(incarnation);
-  if (superseded_incarnations.size() > kMaxSupersededIncarnationCount) superseded_incarnations.pop_front();
+  if (superseded_incarnations.size() > kMaxSupersededCount) superseded_incarnations.pop_front();
 }
 
 void Membership::replace_incarnation(WorkerInfo& worker, std::uint64_t incarnation) {
