@@ -18,16 +18,12 @@
 namespace pipesort::cli {
 namespace {
 
-constexpr const char* kAbsent = "-";
-
 // Automatic repairs have the minimum priority.
 std::string format_priority(std::int32_t priority) {
   return priority == std::numeric_limits<std::int32_t>::min() ? "lowest" : std::to_string(priority);
 }
 
 std::string format_seconds(double seconds) { return format_duration(Seconds(seconds)); }
-
-std::string format_percentage(double fraction) { return fmt::format("{:.0f}%", 100 * fraction); }
 
 std::string format_time(std::int64_t unix_ms) { return fmt::format("{:%FT%TZ}", fmt::gmtime(unix_ms / 1000)); }
 
@@ -136,6 +132,8 @@ TableRow make_node_row(const pb::NodeStatus& node) {
 }
 
 }  // namespace
+
+std::string format_percentage(double fraction) { return fmt::format("{:.0f}%", 100 * fraction); }
 
 std::string format_table(const std::vector<TableRow>& rows) {
   std::vector<std::size_t> widths;

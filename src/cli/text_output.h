@@ -11,6 +11,11 @@ namespace pipesort::cli {
 
 using TableRow = std::vector<std::string>;
 
+// The text of a cell without a value.
+inline constexpr const char* kAbsent = "-";
+
+// Such as "42%", without a newline.
+std::string format_percentage(double fraction);
 // Aligns the columns, and replaces control characters.
 std::string format_table(const std::vector<TableRow>& rows);
 

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "io/small_file.h"
+#include "util/concurrency/blocked_time.h"
 #include "util/numeric.h"
 
 namespace pipesort::worker {
@@ -36,6 +37,8 @@ pb::NodeUsage measure_usage(const io::DiskSet& disks, const net::Transport& tran
   getrusage(RUSAGE_SELF, &process);
   usage.set_cpu_seconds(convert_to_seconds(process.ru_utime) + convert_to_seconds(process.ru_stime));
   usage.set_peak_rss_bytes(read_peak_rss_bytes());
+  for (std::size_t index = 0; index < kBlockerCount; ++index)
+    usage.add_blocked_seconds(get_blocked_seconds(static_cast<Blocker>(index)));
   return usage;
 }
 
@@ -52,6 +55,7 @@ pb::NodeUsage subtract_usage(pb::NodeUsage usage, const pb::NodeUsage& start) {
   usage.set_uplink_bytes_sent(usage.uplink_bytes_sent() - start.uplink_bytes_sent());
   usage.set_uplink_bytes_received(usage.uplink_bytes_received() - start.uplink_bytes_received());
   usage.set_cpu_seconds(usage.cpu_seconds() - start.cpu_seconds());
+  usage.clear_blocked_seconds();
   return usage;
 }
 

@@ -1,3 +1,4 @@
+#include "cli/breakdown_output.h"
 #include "cli/commands/commands.h"
 #include "cli/job_filter.h"
 #include "cli/job_runner.h"
@@ -7,9 +8,20 @@
 namespace pipesort::cli {
 namespace {
 
-void print_job_status(Context& context, const std::string& job_id) {
-  const pb::JobStatus status = context.get_api().get_job(job_id);
-  context.print_result(status, format_job_details(status));
+void add_status_command(Context& context, Command root) {
+  const Command command =
+      context.add_client_command(root, "status", "Show a job's progress, bottleneck, stragglers and events",
+                                 {"status nightly-0412", "status nightly-0412 --breakdown"});
+  const auto job_id = std::make_shared<std::string>();
+  const auto shows_breakdown = std::make_shared<bool>();
+  command.add_string("ID", "", "Job ID", *job_id).require();
+  command.add_flag("--breakdown", "Show where the time of a sort has gone", *shows_breakdown);
+  command.set_action([&context, job_id, shows_breakdown] {
+    const pb::JobStatus status = context.get_api().get_job(*job_id);
+    if (*shows_breakdown && !status.request().has_sort())
+      throw InvalidInputError("--breakdown needs a sort, but job {} has kind={}", *job_id, status.kind());
+    context.print_result(status, *shows_breakdown ? format_breakdown(status) : format_job_details(status));
+  });
 }
 
 void wait_for_job(Context& context, const std::string& job_id) {
@@ -48,8 +60,7 @@ void add_jobs_command(Context& context, Command root) {
 
 void add_job_commands(Context& context, Command root) {
   add_jobs_command(context, root);
-  add_job_id_command(context, root, "status", "Show a job's progress, bottleneck, stragglers and events",
-                     print_job_status);
+  add_status_command(context, root);
   add_job_id_command(context, root, "wait", "Wait for a job, and exit with its result", wait_for_job);
   add_job_id_command(context, root, "cancel", "Cancel a job that has not been published", cancel_job);
 }

@@ -29,6 +29,9 @@ constexpr const char* kChartScript =
 constexpr const char* kJobScript =
 #include "status_page/jobs.js.inc"
     ;
+constexpr const char* kBreakdownScript =
+#include "status_page/breakdown.js.inc"
+    ;
 constexpr const char* kDomScript =
 #include "status_page/dom.js.inc"
     ;
@@ -41,6 +44,7 @@ std::vector<Route> create_status_page_routes() {
           create_file_route("/status.js", "text/javascript", kScript),
           create_file_route("/charts.js", "text/javascript", kChartScript),
           create_file_route("/jobs.js", "text/javascript", kJobScript),
+          create_file_route("/breakdown.js", "text/javascript", kBreakdownScript),
           create_file_route("/dom.js", "text/javascript", kDomScript)};
 }
 

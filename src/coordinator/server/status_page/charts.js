@@ -23,7 +23,7 @@ export function formatSize(bytes) {
   return `${Number((bytes / 1000 ** exponent).toPrecision(3))} ${units[exponent]}`;
 }
 
-function createSvgElement(tag, attributes, text = '') {
+export function createSvgElement(tag, attributes, text = '') {
   const element = document.createElementNS('http://www.w3.org/2000/svg', tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.textContent = text;

@@ -1,5 +1,8 @@
 // Polls the API and fills the page. The URL fragment may hold token=TOKEN, which is removed at once, and job=ID.
 import {
+  describeWorkerTimeline, drawTimeline, listBreakdownFacts, listLaggardRows, listPhaseRows, PHASE_HEADINGS,
+} from './breakdown.js';
+import {
   describeDiskSpace, describeNode, drawHeatMap, drawUtilization, formatDuration, formatPercent, formatSize,
 } from './charts.js';
 import {createElement, setKey, updateChildren} from './dom.js';
@@ -25,6 +28,8 @@ let nodes = [];
 let coordinatorAddresses = [];
 let shownJob = null;
 let selectedNodeName = null;
+let selectedTimelineWorker = null;
+let findTimelineWorker = null;
 let latestRefreshId = 0;
 let refreshTimer = 0;
 
@@ -63,6 +68,27 @@ function showChart() {
   if (samples.length > 0) drawUtilization(getElement('utilization'), samples, shownJob.slowdowns);
 }
 
+// Leaves out the facts without a value.
+function showFacts(id, facts) {
+  setContent(id, ...Object.entries(facts).filter(([, value]) => value).map(([name, value]) =>
+    setKey(createElement('div', '', createElement('dt', '', name), createElement('dd', '', value)), name)));
+}
+
+function showBreakdown() {
+  const breakdown = shownJob?.breakdown;
+  getElement('breakdown').hidden = !breakdown;
+  if (!breakdown) return setContent('timeline');
+  showFacts('breakdown-facts', listBreakdownFacts(shownJob));
+  findTimelineWorker = drawTimeline(getElement('timeline'), shownJob);
+  setContent('timeline-detail',
+    describeWorkerTimeline(breakdown, selectedTimelineWorker) || 'Select a row for the times of its worker.');
+  fillTable('phases', PHASE_HEADINGS, listPhaseRows(breakdown));
+  const laggardRows = listLaggardRows(breakdown).map(([phase, worker, lag, cause, evidence]) =>
+    [phase, createName(worker), lag, cause, createElement('span', 'text', evidence)]);
+  getElement('laggard-section').hidden = laggardRows.length === 0;
+  fillTable('laggards', ['Phase', 'Laggard', 'Lag', 'Cause', 'Evidence'], laggardRows);
+}
+
 function showComparison(job, jobs) {
   const describeJob = (other, name) =>
     ({...other, cells: [name, formatTime(other.submitted_unix_ms), describeSize(other)]});
@@ -97,11 +123,11 @@ function showJob(job, jobs) {
     'Recovery rounds': `${job.recovery_round_count}`,
     'Time by phase': describePhases(job),
   };
-  setContent('job-facts', ...Object.entries(facts).filter(([, value]) => value).map(([name, value]) =>
-    setKey(createElement('div', '', createElement('dt', '', name), createElement('dd', '', value)), name)));
+  showFacts('job-facts', facts);
   setContent('job-slowdowns', ...job.slowdowns.map((slowdown) => createElement('li', '', describeSlowdown(slowdown))));
   showComparison(job, jobs);
   showChart();
+  showBreakdown();
   const events = job.events.map((event, index) =>
     [index + 1, formatDuration(event.elapsed_seconds), event.kind, createElement('span', 'text', event.message)]);
   fillTable('events', ['No.', 'At', 'Event', 'Details'], events.reverse());
@@ -196,7 +222,7 @@ function signOut(reason) {
   sessionStorage.removeItem('token');
   clearTimeout(refreshTimer);
   ++latestRefreshId;
-  [nodes, coordinatorAddresses, shownJob] = [[], [], null];
+  [nodes, coordinatorAddresses, shownJob, findTimelineWorker] = [[], [], null, null];
   getElement('dashboard').replaceChildren(...emptyDashboard.cloneNode(true).childNodes);
   setContent('summary');
   setContent('error', reason);
@@ -272,6 +298,13 @@ getElement('dashboard').addEventListener('click', (event) => {
   selectedNodeName = button.value;
   showSelectedNode();
 });
+getElement('dashboard').addEventListener('click', (event) => {
+  const timeline = event.target.closest('#timeline');
+  if (!timeline) return;
+  selectedTimelineWorker = findTimelineWorker(event.clientY - timeline.getBoundingClientRect().top);
+  showBreakdown();
+});
 window.addEventListener('resize', showChart);
+window.addEventListener('resize', showBreakdown);
 window.addEventListener('hashchange', applyUrlFragment);
 applyUrlFragment();

@@ -1,0 +1,264 @@
+#include "coordinator/sort/breakdown/laggards.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "coordinator/health/slow_parts.h"
+#include "util/units.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// A worker is late if it ends a phase after the median worker by more than both of these.
+constexpr double kMinLateSeconds = 1;
+constexpr double kMinLateFraction = 0.05;
+// A cause must account for this part of the delay.
+constexpr double kMinExplainedFraction = 0.3;
+// Sampling errors make ranges differ by less.
+constexpr double kMinWorkFactor = 1.1;
+// If the workers wait less, none of them holds up the others.
+constexpr double kMinWaitingShare = 0.25;
+
+std::string format_lag(double seconds) { return format_duration(Seconds(seconds)); }
+
+double get_disk_rate(const DiskActivity& disk) { return disk.busy_seconds > 0 ? disk.bytes / disk.busy_seconds : 0; }
+
+double get_cpu_rate(const Activity& activity) {
+  return activity.runnable_seconds > 0 ? (activity.get_disk_bytes() + activity.link_bytes) / activity.runnable_seconds
+                                       : 0;
+}
+
+// Counts single disks, because one of them can hold up a worker.
+double get_peak_share(const Activity& activity) {
+  double seconds = std::max(activity.link_seconds, activity.runnable_seconds);
+  for (const DiskActivity& disk : activity.disks) seconds = std::max(seconds, disk.busy_seconds);
+  return activity.get_share(seconds);
+}
+
+bool set_cause(pb::Laggard::Cause cause, std::string evidence, pb::Laggard& laggard) {
+  laggard.set_cause(cause);
+  laggard.set_evidence(std::move(evidence));
+  return true;
+}
+
+// Compares single workers with the median worker of one phase. Each blame_ method returns whether it has set the cause.
+class CauseFinder {
+ public:
+  CauseFinder(std::span<const WorkerPhase> records, bool has_senders) : records_(records), has_senders_(has_senders) {
+    std::vector<double> disk_rates;
+    for (const WorkerPhase& record : records) {
+      for (const DiskActivity& disk : record.activity.disks) disk_rates.push_back(get_disk_rate(disk));
+    }
+    disk_rate_ = find_typical_rate(std::move(disk_rates));
+  }
+
+  template <typename Function>
+  double find_typical(const Function& get_value) const {
+    std::vector<double> values;
+    for (const WorkerPhase& record : records_) {
+      if (!record.departure) values.push_back(get_value(record));
+    }
+    return find_median(std::move(values));
+  }
+
+  void explain_lag(const WorkerPhase& record, pb::Laggard& laggard) const {
+    const double min_seconds = kMinExplainedFraction * laggard.lag_seconds();
+    const Activity& activity = record.late_activity.seconds > 0 ? record.late_activity : record.activity;
+    if (blame_fault(record, min_seconds, laggard) || blame_disks(activity, laggard) ||
+        blame_part(record.slow_part, min_seconds, laggard) || blame_work(record, min_seconds, laggard) ||
+        blame_cpu(activity, laggard) || blame_link(activity, laggard) || blame_waits(record, min_seconds, laggard)) {
+      return;
+    }
+    set_cause(pb::Laggard::unknown, describe_load(activity), laggard);
+  }
+
+  // Returns false if nothing distinguishes the worker from those that wait.
+  bool explain_holdup(const WorkerPhase& record, double typical_peak_share, pb::Laggard& laggard) const {
+    const Activity& activity = record.window_activity;
+    const double min_seconds = kMinExplainedFraction * activity.seconds;
+    if (blame_fault(record, min_seconds, laggard) || blame_part(record.window_slow_part, min_seconds, laggard))
+      return true;
+    const double peak_share = get_peak_share(activity);
+    if (peak_share < kBusyFraction || !is_slow(typical_peak_share, peak_share)) return false;
+    return blame_disks(activity, laggard) || blame_work(record, min_seconds, laggard) || blame_cpu(activity, laggard) ||
+           blame_link(activity, laggard);
+  }
+
+ private:
+  static std::string describe_load(const Activity& activity) {
+    return fmt::format("its disks were {:.0f}% busy, its link {:.0f}% and its CPU {:.0f}%",
+                       100 * activity.get_share(activity.disk_seconds), 100 * activity.get_share(activity.link_seconds),
+                       100 * activity.get_share(activity.cpu_seconds));
+  }
+
+  static bool blame_fault(const WorkerPhase& record, double min_seconds, pb::Laggard& laggard) {
+    if (record.silent_seconds > min_seconds)
+      return set_cause(pb::Laggard::fault, "it sent no heartbeat for " + format_lag(record.silent_seconds), laggard);
+    return record.hung_disk_index &&
+           set_cause(pb::Laggard::fault, fmt::format("disk {} completed no request", *record.hung_disk_index), laggard);
+  }
+
+  static bool blame_part(const SlowPartEvidence& evidence, double min_seconds, pb::Laggard& laggard) {
+    if (evidence.seconds <= std::max(min_seconds, kMinLateSeconds)) return false;
+    blame_slow_part(evidence, laggard);
+    return true;
+  }
+
+  bool blame_disks(const Activity& activity, pb::Laggard& laggard) const {
+    std::vector<std::size_t> indexes;
+    double max_rate = 0;
+    for (std::size_t index = 0; index < activity.disks.size(); ++index) {
+      const DiskActivity& disk = activity.disks[index];
+      if (activity.get_share(disk.busy_seconds) < kBusyFraction || !is_slow(get_disk_rate(disk), disk_rate_)) continue;
+      indexes.push_back(index);
+      max_rate = std::max(max_rate, get_disk_rate(disk));
+    }
+    return !indexes.empty() &&
+           set_cause(pb::Laggard::slow_disk,
+                     fmt::format("disk{} {} moved {}, the median disk {}", indexes.size() > 1 ? "s" : "",
+                                 fmt::join(indexes, ", "), format_rate(max_rate), format_rate(disk_rate_)),
+                     laggard);
+  }
+
+  bool blame_work(const WorkerPhase& record, double min_seconds, pb::Laggard& laggard) const {
+    for (const auto& [verb, field] :
+         {std::pair("received", &WorkerPhase::received_bytes), std::pair("scanned", &WorkerPhase::scanned_bytes)}) {
+      if (field == &WorkerPhase::scanned_bytes && !has_senders_) continue;
+      const double bytes = record.*field;
+      const double typical_bytes = find_typical(std::mem_fn(field));
+      const double seconds = std::max(record.activity.seconds, record.window_activity.seconds);
+      if (bytes <= kMinWorkFactor * typical_bytes || seconds * (1 - typical_bytes / bytes) < min_seconds) continue;
+      return set_cause(pb::Laggard::more_work,
+                       fmt::format("it {} {}, the median worker {}", verb, format_size(std::llround(bytes)),
+                                   format_size(std::llround(typical_bytes))),
+                       laggard);
+    }
+    return false;
+  }
+
+  bool blame_cpu(const Activity& activity, pb::Laggard& laggard) const {
+    if (activity.get_share(activity.runnable_seconds) < kBusyFraction) return false;
+    const double typical_rate = find_typical([](const WorkerPhase& record) { return get_cpu_rate(record.activity); });
+    return is_slow(get_cpu_rate(activity), typical_rate) &&
+           set_cause(pb::Laggard::slow_cpu,
+                     fmt::format("its CPU worked at {:.0f}% of the median's speed",
+                                 100 * get_cpu_rate(activity) / typical_rate),
+                     laggard);
+  }
+
+  // The link is full at its calibrated rate, so that rate is low, or the worker has more to transfer.
+  bool blame_link(const Activity& activity, pb::Laggard& laggard) const {
+    if (activity.get_share(activity.link_seconds) < kBusyFraction) return false;
+    const auto get_rate = [](const Activity& measured) {
+      return measured.link_seconds > 0 ? measured.link_bytes / measured.link_seconds : 0;
+    };
+    // Traffic in both directions doubles the rate.
+    const bool has_slow_link = is_slow(
+        2 * get_rate(activity), find_typical([&](const WorkerPhase& record) { return get_rate(record.activity); }));
+    return set_cause(has_slow_link ? pb::Laggard::slow_link : pb::Laggard::more_work, describe_load(activity), laggard);
+  }
+
+  bool blame_waits(const WorkerPhase& record, double min_seconds, pb::Laggard& laggard) const {
+    std::array<double, kWaitForUnknown> excess_seconds{};
+    for (std::size_t cause = 0; cause < excess_seconds.size(); ++cause) {
+      excess_seconds[cause] = record.activity.wait_seconds[cause] - find_typical([&](const WorkerPhase& other) {
+                                return other.activity.wait_seconds[cause];
+                              });
+    }
+    const auto* longest = std::ranges::max_element(excess_seconds);
+    return *longest > min_seconds &&
+           set_cause(pb::Laggard::waiting,
+                     fmt::format("it waited {} longer for {} than the median worker", format_lag(*longest),
+                                 kWaitCauseNames[longest - excess_seconds.begin()]),
+                     laggard);
+  }
+
+  std::span<const WorkerPhase> records_;
+  bool has_senders_;
+  double disk_rate_;
+};
+
+// Returns the lag and the index of each late worker, the latest first. An earlier phase explains those that started
+// late.
+std::vector<std::pair<double, std::size_t>> list_late_workers(std::span<const WorkerPhase> records,
+                                                              const CauseFinder& finder, double now_seconds,
+                                                              const pb::PhaseBreakdown& phase) {
+  std::vector<std::pair<double, std::size_t>> lags;
+  if (!phase.has_half_seconds()) return lags;
+  const double typical_start =
+      finder.find_typical([&](const WorkerPhase& record) { return record.start_seconds.value_or(now_seconds); });
+  const double min_lag = std::max(kMinLateSeconds, kMinLateFraction * (phase.half_seconds() - phase.start_seconds()));
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    const WorkerPhase& record = records[index];
+    if (record.departure || !record.start_seconds) continue;
+    const double lag = record.end_seconds.value_or(now_seconds) - phase.half_seconds();
+    const double start_lag =
+        typical_start == kUnknownSeconds ? 0 : std::max(0.0, *record.start_seconds - typical_start);
+    if (lag - start_lag > min_lag) lags.emplace_back(lag, index);
+  }
+  std::ranges::sort(lags, std::greater());
+  return lags;
+}
+
+}  // namespace
+
+void blame_slow_part(const SlowPartEvidence& evidence, pb::Laggard& laggard) {
+  const bool is_cpu = evidence.slowness.part() == pb::Slowness::cpu;
+  const char* part = is_cpu ? "CPU" : (evidence.is_uplink ? "rack's uplink" : "link");
+  set_cause(is_cpu ? pb::Laggard::slow_cpu : pb::Laggard::slow_link,
+            fmt::format("its {} had {}", part, describe_pace(evidence.slowness)), laggard);
+}
+
+void find_laggards(std::span<const std::string> workers, std::span<const WorkerPhase> records, double now_seconds,
+                   pb::PhaseBreakdown& phase) {
+  const CauseFinder finder(records, /*has_senders=*/phase.name() == "scan");
+  const auto add_laggard = [&](std::size_t index, pb::Laggard laggard) {
+    laggard.set_worker(workers[index]);
+    if (phase.laggards_size() < kMaxLaggardCount &&
+        std::ranges::count(phase.laggards(), workers[index], &pb::Laggard::worker) == 0) {
+      *phase.add_laggards() = std::move(laggard);
+    }
+  };
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    if (records[index].departure) add_laggard(index, *records[index].departure);
+  }
+
+  const std::vector<std::pair<double, std::size_t>> lags = list_late_workers(records, finder, now_seconds, phase);
+  phase.set_late_worker_count(lags.size());
+  std::vector<std::pair<std::size_t, pb::Laggard>> late_laggards;
+  for (const auto& [lag, index] : std::span(lags).first(std::min<std::size_t>(lags.size(), kMaxLaggardCount))) {
+    pb::Laggard& laggard = late_laggards.emplace_back(index, pb::Laggard()).second;
+    laggard.set_lag_seconds(lag);
+    finder.explain_lag(records[index], laggard);
+  }
+
+  // Steps and grants keep the workers together, so the one that holds up the others need not end later than they do.
+  if (phase.shares().waiting() >= kMinWaitingShare &&
+      finder.find_typical([](const WorkerPhase& record) { return record.window_activity.seconds; }) > kMinLateSeconds) {
+    const double typical_share =
+        finder.find_typical([](const WorkerPhase& record) { return get_peak_share(record.window_activity); });
+    std::vector<std::size_t> suspects;
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      if (!records[index].departure && records[index].window_activity.seconds > 0) suspects.push_back(index);
+    }
+    const auto get_suspicion = [&](std::size_t index) {
+      const WorkerPhase& record = records[index];
+      return get_peak_share(record.window_activity) +
+             2 * record.window_activity.get_share(record.window_slow_part.seconds + record.silent_seconds);
+    };
+    std::ranges::stable_sort(suspects, std::greater(), get_suspicion);
+    suspects.resize(std::min<std::size_t>(suspects.size(), kMaxLaggardCount / 2));
+    for (const std::size_t index : suspects) {
+      pb::Laggard laggard;
+      if (!finder.explain_holdup(records[index], typical_share, laggard)) continue;
+      const auto late = std::ranges::find(lags, index, &std::pair<double, std::size_t>::second);
+      if (late != lags.end()) laggard.set_lag_seconds(late->first);
+      add_laggard(index, std::move(laggard));
+    }
+  }
+  for (auto& [index, laggard] : late_laggards) add_laggard(index, std::move(laggard));
+}
+
+}  // namespace pipesort::coordinator
