@@ -29,6 +29,27 @@ FileDescriptor duplicate_inherited_descriptor(int descriptor, const std::filesys
   return FileDescriptor(get_file_system().fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
 }
 
+constexpr const char* kAccessAclName = "system.posix_acl_access";
+constexpr const char* kDefaultAclName = "system.posix_acl_default";
+
+bool is_acl_absent() { return errno == ENODATA || errno == ENOTSUP; }
+
+// Returns an empty string if there is none.
+std::string read_acl(const std::filesystem::path& path, const char* name) {
+  std::string acl(XATTR_SIZE_MAX, '\0');
+  const ssize_t size = ::getxattr(path.c_str(), name, acl.data(), acl.size());
+  if (size < 0 && !is_acl_absent()) throw_errno("read the ACL of", path);
+  acl.resize(size < 0 ? 0 : size);
+  return acl;
+}
+
+// An empty `acl` removes it.
+void write_acl(int descriptor, const char* name, const std::string& acl, const std::filesystem::path& replaced_path) {
+  const bool has_succeeded = acl.empty() ? ::fremovexattr(descriptor, name) == 0 || is_acl_absent()
+                                         : ::fsetxattr(descriptor, name, acl.data(), acl.size(), 0) == 0;
+  if (!has_succeeded) throw_errno("keep the ACL of", replaced_path);
+}
+
 }  // namespace
 
 std::filesystem::path follow_links(const std::filesystem::path& link) {
@@ -96,32 +117,29 @@ OutputTarget resolve_output(const std::filesystem::path& path) {
 }
 
 void inherit_permissions(int descriptor, const std::filesystem::path& replaced_path) {
-  constexpr const char* kAclName = "system.posix_acl_access";
   struct stat status {};
   if (get_file_system().stat(replaced_path, status) != 0) {
     if (errno == ENOENT) return;
     throw_errno("stat", replaced_path);
   }
-  std::string acl(XATTR_SIZE_MAX, '\0');
-  const ssize_t acl_size = ::getxattr(replaced_path.c_str(), kAclName, acl.data(), acl.size());
-  const auto is_acl_absent = [] { return errno == ENODATA || errno == ENOTSUP; };
-  if (acl_size < 0 && !is_acl_absent()) throw_errno("read the ACL of", replaced_path);
+  const std::string acl = read_acl(replaced_path, kAccessAclName);
+  const bool is_directory = S_ISDIR(status.st_mode);
+  const mode_t mode_mask = is_directory ? ACCESSPERMS | S_ISGID : ACCESSPERMS;
 
   // Only a privileged process can give a file to another user.
   const bool has_group = get_file_system().fchown(descriptor, status.st_uid, status.st_gid) == 0 ||
                          get_file_system().fchown(descriptor, -1, status.st_gid) == 0;
-  mode_t mode = status.st_mode & ACCESSPERMS;
+  mode_t mode = status.st_mode & mode_mask;
   if (!has_group) {
-    const mode_t common_bits = acl_size > 0 ? 0 : mode & (mode >> 3) & S_IRWXO;
+    const mode_t common_bits = !acl.empty() ? 0 : mode & (mode >> 3) & S_IRWXO;
     mode = (mode & S_IRWXU) | (common_bits << 3) | common_bits;
   }
   // The new file may have an ACL from its directory.
-  const bool has_acl = has_group && acl_size > 0 ? ::fsetxattr(descriptor, kAclName, acl.data(), acl_size, 0) == 0
-                                                 : ::fremovexattr(descriptor, kAclName) == 0 || is_acl_absent();
-  if (!has_acl) throw_errno("keep the ACL of", replaced_path);
+  write_acl(descriptor, kAccessAclName, has_group ? acl : "", replaced_path);
+  if (is_directory) write_acl(descriptor, kDefaultAclName, read_acl(replaced_path, kDefaultAclName), replaced_path);
   // A file system without modes, such as FAT, may refuse the call although the modes are equal.
   struct stat new_status {};
-  if (get_file_system().fstat(descriptor, new_status) == 0 && (new_status.st_mode & ACCESSPERMS) == mode) return;
+  if (get_file_system().fstat(descriptor, new_status) == 0 && (new_status.st_mode & mode_mask) == mode) return;
   if (get_file_system().fchmod(descriptor, mode) != 0) throw_errno("keep the mode of", replaced_path);
 }
 

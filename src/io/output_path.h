@@ -45,7 +45,8 @@ void reject_consumed_descriptor(const std::filesystem::path& path);
 bool is_standard_input(const std::filesystem::path& path);
 
 // Gives the file `descriptor` the owner, group, mode and ACL of the file at `replaced_path`, if there is one. If this
-// process may not set that group, the file gets only the permissions that every user had. Throws IoError.
+// process may not set that group, the file gets only the permissions that every user had. A directory also gets
+// S_ISGID and the default ACL. Throws IoError.
 void inherit_permissions(int descriptor, const std::filesystem::path& replaced_path);
 
 }  // namespace pipesort::io
