@@ -9,7 +9,8 @@
 namespace pipesort::coordinator {
 
 RoundController::RoundController(ResumableJobContext& context, const SortParameters& parameters,
-                                 pb::SortProgress& progress, const std::function<void()>& on_change)
+                                 pb::SortProgress& progress, BreakdownRecorder& breakdown,
+                                 const std::function<void()>& on_change)
     : context_(context),
       parameters_(parameters),
       progress_(progress),
@@ -17,7 +18,8 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
       members_(parameters, context.get_workers(), plan_),
       read_advisor_(parameters, context.get_workers(), plan_, members_),
       tasks_(context, parameters, plan_, members_, read_advisor_,
-             [this, on_change](std::uint32_t index, const pb::TaskReport& report) {
+             [this, &breakdown, on_change](std::uint32_t index, const pb::TaskReport& report) {
+               breakdown.add_report(index, report);
                handle_report(index, report);
                on_change();
              }),

@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "coordinator/sort/breakdown/breakdown_recorder.h"
 #include "coordinator/sort/control/fault_detector.h"
 #include "coordinator/sort/control/offload.h"
 #include "coordinator/sort/control/round_parity.h"
@@ -18,7 +19,7 @@ class RoundController {
  public:
   // `on_change` is called after a report, and may destroy the object. The references must outlive it.
   RoundController(ResumableJobContext& context, const SortParameters& parameters, pb::SortProgress& progress,
-                  const std::function<void()>& on_change);
+                  BreakdownRecorder& breakdown, const std::function<void()>& on_change);
 
   // Starts a plan that has no ranges yet.
   void start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission);

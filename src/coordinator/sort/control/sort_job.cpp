@@ -49,6 +49,7 @@ void SortJob::start() {
     context_.add_event("round_resumed", fmt::format("round {} continues", progress_.round_count()));
     create_round();
     forecast_.start_round(round_->get_members(), std::nullopt);
+    breakdown_.resume_round(round_->get_members());
     round_->resume();
   } else {
     choose_next_step();
@@ -63,7 +64,8 @@ pb::Prediction SortJob::predict_time() const {
 }
 
 void SortJob::create_round() {
-  round_ = std::make_unique<RoundController>(context_, parameters_, progress_, [this] { handle_round_change(); });
+  round_ = std::make_unique<RoundController>(context_, parameters_, progress_, breakdown_,
+                                             [this] { handle_round_change(); });
 }
 
 void SortJob::handle_tick() {
@@ -74,6 +76,7 @@ void SortJob::handle_tick() {
     choose_next_step();
   }
   forecast_.update_estimate();
+  breakdown_.handle_tick();
 }
 
 bool SortJob::suspend() {
@@ -99,6 +102,7 @@ void SortJob::handle_round_change() {
 }
 
 void SortJob::end_round() {
+  breakdown_.end_round();
   const std::vector<TaskId> task_ids = round_->list_task_ids();
   if (round_->needs_direct_exchange()) {
     context_.add_event("relay_overloaded", "the round starts again with a direct exchange");
@@ -248,6 +252,7 @@ void SortJob::start_round() {
   *plan.mutable_costs() = admission.model.costs;
   *progress_.mutable_round() = std::move(plan);
   create_round();
+  breakdown_.start_round(round_->get_members(), pb::RoundBreakdown::direct);
   round_->start(unfinished_ranges, admission);
   forecast_.start_round(round_->get_members(), admission.model);
   forecast_.update_estimate();
@@ -356,6 +361,7 @@ void SortJob::fill_status(pb::JobStatus& status) const {
     }
   }
   forecast_.fill_status(status);
+  breakdown_.fill_status(status);
 }
 
 }  // namespace pipesort::coordinator

@@ -57,6 +57,7 @@ class SortJob final : public Job {
   bool has_redone_scattered_partitions_ = false;
   std::optional<double> wait_start_seconds_;
   SortForecast forecast_{context_, parameters_, progress_};
+  BreakdownRecorder breakdown_{context_, parameters_, progress_};
   // The result of describe_uneven_input().
   std::string uneven_input_;
 };
