@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/core/catalog_lineage.h"
 #include "coordinator/core/client_table.h"
 #include "coordinator/core/dataset_registry.h"
 #include "coordinator/core/export_ledger.h"
@@ -18,7 +19,8 @@ struct ClusterState {
       : term(leader_term),
         membership(term, take_catalog_entries<pb::WorkerRecord>(entries, kWorkerPrefix),
                    take_catalog_entries<pb::WorkerRecord>(entries, kRemovedWorkerPrefix)),
-        clients(term, membership, take_catalog_entries<pb::ClientStatus>(entries, kClientPrefix)),
+        lineage(term, membership, entries),
+        clients(term, membership, entries),
         tasks(membership),
         collector(term, membership, entries),
         datasets(term, membership, tasks, collector, entries),
@@ -28,6 +30,7 @@ struct ClusterState {
 
   TermState& term;
   Membership membership;
+  CatalogLineage lineage;
   ClientTable clients;
   TaskDispatcher tasks;
   NetworkMonitor network{term, membership, tasks};
