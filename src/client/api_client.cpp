@@ -142,6 +142,20 @@ void ApiClient::remove_node(const std::string& name, bool force, const std::stop
   connection_->send({"DELETE", fmt::format("{}?force={}", get_node_path(name), force)}, stop);
 }
 
+pb::CatalogStatus ApiClient::get_catalog_status(const std::stop_token& stop) {
+  return fetch_message<pb::CatalogStatus>(*connection_, {"GET", "/v1/catalog"}, stop);
+}
+
+void ApiClient::adopt_workers(const pb::AdoptRequest& request, const std::stop_token& stop) {
+  connection_->send({"POST", "/v1/catalog/adopt", format_json(request)}, stop);
+}
+
+pb::CreatedToken ApiClient::create_token(const std::string& name, const pb::CreateTokenRequest& request,
+                                         const std::stop_token& stop) {
+  return fetch_message<pb::CreatedToken>(
+      *connection_, {"POST", "/v1/clients/" + encode_path_segment(name) + "/tokens", format_json(request)}, stop);
+}
+
 pb::ClientList ApiClient::list_clients(const std::stop_token& stop) {
   return fetch_message<pb::ClientList>(*connection_, {"GET", "/v1/clients"}, stop);
 }

@@ -8,6 +8,7 @@
 #include "client/client_config.h"
 #include "proto/access.pb.h"
 #include "proto/api.pb.h"
+#include "proto/lineage.pb.h"
 #include "proto/api_server.pb.h"
 
 namespace pipesort::client {
@@ -68,6 +69,11 @@ class ApiClient {
   void undrain_node(const std::string& name, const std::stop_token& stop = {});
   void remove_node(const std::string& name, bool force, const std::stop_token& stop = {});
 
+  pb::CatalogStatus get_catalog_status(const std::stop_token& stop = {});
+  void adopt_workers(const pb::AdoptRequest& request, const std::stop_token& stop = {});
+
+  pb::CreatedToken create_token(const std::string& name, const pb::CreateTokenRequest& request,
+                                const std::stop_token& stop = {});
   pb::ClientList list_clients(const std::stop_token& stop = {});
   // Revokes the tokens with `name` that were created until `unix_ms`, or until the leader's time if that is later.
   pb::ClientStatus revoke_client(const std::string& name, std::int64_t unix_ms, const std::stop_token& stop = {});

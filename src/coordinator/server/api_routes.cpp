@@ -7,6 +7,7 @@
 #include "coordinator/leader/job_descriptor.h"
 #include "coordinator/leader/result_checker.h"
 #include "coordinator/server/access_policy.h"
+#include "coordinator/server/access_routes.h"
 #include "coordinator/server/dataset_layout.h"
 #include "coordinator/server/lease_routes.h"
 #include "coordinator/server/serve_request.h"
@@ -337,14 +338,6 @@ std::vector<Route> create_coordinator_routes(const catalog::CoordinatorRegistry&
            }}};
 }
 
-std::vector<Route> create_client_routes(LeaderState& state) {
-  return {{"GET", "/v1/clients", [&](const HttpRequest&) { return respond(state, &Coordinator::list_clients); }},
-          {"POST", "/v1/clients/{name}/revoke", [&](const HttpRequest& request) {
-             const auto revocation = parse_json<pb::RevokeRequest>(request.body.empty() ? "{}" : request.body);
-             return respond(state, &Coordinator::revoke_client, request.path_parameter, revocation.unix_ms());
-           }}};
-}
-
 }  // namespace
 
 std::vector<Route> create_api_routes(const ApiContext& context) {
@@ -352,7 +345,7 @@ std::vector<Route> create_api_routes(const ApiContext& context) {
   std::vector<Route> routes;
   for (const std::vector<Route>& group :
        {create_job_routes(state), create_dataset_routes(state), create_lease_routes(state), create_node_routes(state),
-        create_coordinator_routes(context.registry), create_client_routes(state),
+        create_coordinator_routes(context.registry), create_access_routes(state),
         create_monitoring_routes(state, context.metrics), create_status_page_routes()}) {
     for (const Route& route : group) {
       routes.push_back(route);
