@@ -11,6 +11,7 @@
 #include "coordinator/protection/encoding_tasks.h"
 #include "coordinator/protection/pre_commit.h"
 #include "coordinator/tasks/worker_selection.h"
+#include "record/schema/schema.h"
 #include "record/sort_key.h"
 #include "storage/input_selection.h"
 #include "util/request_lists.h"
@@ -29,6 +30,7 @@ class ImportJob final : public Job {
         ingest_(context),
         retries_(context) {
     if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
+    if (request_.has_schema()) record::validate_schema(request_.schema(), request_.record_size());
     record::validate_record_size(request_.record_size());
     for (const std::string& glob : list_globs(request_)) validate_worker_path("glob", glob);
     if (!pb::ImportRequest::Mode_IsValid(request_.mode())) {
