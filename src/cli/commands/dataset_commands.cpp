@@ -1,13 +1,15 @@
+#include <strings.h>
+
 #include <iostream>
 #include <limits>
 
 #include "cli/commands/commands.h"
 #include "cli/job_runner.h"
 #include "cli/progress_line.h"
+#include "cli/schema_options.h"
 #include "cli/text_output.h"
 #include "client/download.h"
 #include "io/output_path.h"
-#include "io/small_file.h"
 #include "util/error.h"
 #include "util/json.h"
 #include "util/units.h"
@@ -61,22 +63,40 @@ void add_lookup_options(Command command, client::KeyQuery& query) {
   command.add_option("--to-key", "HEX", "First key, or key prefix, to exclude", query.to_key, parse_hex_bytes);
 }
 
-std::string read_key_lines(const std::string& path) {
-  try {
-    if (io::is_standard_input(path)) return io::read_until_end(FileDescriptor(::dup(STDIN_FILENO)), "stdin");
-    io::reject_consumed_descriptor(path);
-    return io::read_small_file(path);
-  } catch (const IoError& error) {
-    throw InvalidInputError("{}", error.what());
+struct GetArguments {
+  client::DownloadOptions options;
+  SchemaOptions schema;
+  std::optional<record::OutputFormat> format;
+  bool is_for_spreadsheet = false;
+};
+
+record::OutputFormat parse_output_format(const std::string& text) {
+  if (text == "records") return record::OutputFormat::kRecords;
+  if (text == "csv") return record::OutputFormat::kCsv;
+  throw InvalidInputError("invalid format {:?}: expected records or csv", text);
+}
+
+client::DownloadOptions resolve_download_options(const GetArguments& arguments) {
+  client::DownloadOptions options = arguments.options;
+  const bool has_csv_name = strcasecmp(std::filesystem::path(options.output_path).extension().c_str(), ".csv") == 0;
+  options.format =
+      arguments.format.value_or(has_csv_name ? record::OutputFormat::kCsv : record::OutputFormat::kRecords);
+  if (arguments.is_for_spreadsheet) {
+    if (arguments.format == record::OutputFormat::kRecords)
+      throw InvalidInputError("--spreadsheet excludes --format records");
+    options.format = record::OutputFormat::kSpreadsheetCsv;
   }
+  options.load_schema = [&arguments](std::uint32_t record_size) { return arguments.schema.load(record_size); };
+  return options;
 }
 
 void add_get_command(Context& context, Command root) {
   const Command command = context.add_client_command(
       root, "get", "Download a dataset, a partition or a key range, verifying checksums",
       {"get output sorted.dat", "get output - --partition 3 | head -c 1000",
-       "get output - --equals 4111111111111111 --from -12.50 --to 100", "get output cards.dat --keys-from cards.txt"});
-  const auto options = std::make_shared<client::DownloadOptions>();
+       "get output - --equals 4111111111111111 --from -12.50 --to 100", "get output cards.csv --keys-from cards.txt"});
+  const auto arguments = std::make_shared<GetArguments>();
+  client::DownloadOptions* const options = &arguments->options;
   command.add_string("NAME", "", "Dataset to read", options->name).require();
   command.add_path("FILE", "", "Appears atomically; - is stdout", options->output_path).require();
   command.add_option("--partition", "K", "Only this partition, counted from 0", options->partition_index,
@@ -84,8 +104,30 @@ void add_get_command(Context& context, Command root) {
   add_lookup_options(command, options->query);
   command.add_option("--keys-from", "KEYS",
                      "Only the keys in this file, or - for stdin: one on each line, with tabs between fields",
-                     options->key_lines, read_key_lines);
-  command.set_action([&context, options] { run_get(context, *options); });
+                     options->key_lines, [](const std::string& path) { return read_option_file(path, kGiB); });
+  command.add_option("--format", "FORMAT", "records or csv (default: csv if FILE ends with .csv)", arguments->format,
+                     parse_output_format);
+  command.add_flag("--spreadsheet", "CSV in which a spreadsheet keeps long numbers and formulas as text",
+                   arguments->is_for_spreadsheet);
+  arguments->schema.declare(command, " (default: that of the dataset)");
+  command.set_action([&context, arguments] { run_get(context, resolve_download_options(*arguments)); });
+}
+
+void add_schema_command(Context& context, Command root) {
+  const Command command =
+      context.add_client_command(root, "schema", "Print the schema of a dataset or a file as TOML",
+                                 {"schema payments > payments.toml", "schema --schema PAYMENT.cpy --encoding ebcdic"});
+  const auto name = std::make_shared<std::string>();
+  const auto schema_options = std::make_shared<SchemaOptions>();
+  command.add_string("NAME", "", "Dataset to describe", *name);
+  schema_options->declare(command, ", instead of NAME; needs no cluster");
+  command.set_action([&context, name, schema_options] {
+    if (name->empty() != schema_options->is_given()) throw InvalidInputError("either NAME or --schema is required");
+    std::optional<pb::Schema> schema = schema_options->load(/*record_size=*/0);
+    if (!schema) schema = context.get_api().get_layout(*name).schema();
+    if (schema->fields().empty()) throw NotFoundError("dataset {} has no schema", *name);
+    context.print_result(*schema, record::format_schema(*schema));
+  });
 }
 
 void add_manifest_command(Context& context, Command root) {
@@ -161,6 +203,7 @@ void add_repair_command(Context& context, Command root) {
 
 void add_dataset_commands(Context& context, Command root) {
   add_get_command(context, root);
+  add_schema_command(context, root);
   add_manifest_command(context, root);
   add_ls_command(context, root);
   add_rm_command(context, root);

@@ -1,6 +1,7 @@
 #include "cli/commands/commands.h"
 #include "cli/input_options.h"
 #include "cli/job_runner.h"
+#include "cli/schema_options.h"
 #include "client/upload.h"
 #include "record/generator.h"
 #include "record/sort_key.h"
@@ -15,21 +16,40 @@ constexpr const char* kDefaultReplicaCount = "2, or 1 on a single node";
 constexpr const char* kExpectRecordsHelp = "Fail unless the files hold N records";
 constexpr const char* kExpectFilesHelp = "Fail unless there are N files, none of them empty";
 
+// Returns a function that completes `request` once the command line has been parsed.
 template <typename Request>
-void add_new_dataset_options(Command command, Request& request, const std::string& default_replica_count) {
+std::function<void()> add_new_dataset_options(Command command, Request& request,
+                                              const std::string& default_replica_count) {
   command.add_string("NAME", "", "Name of the new dataset", *request.mutable_name()).require();
-  request.set_record_size(record::kDefaultRecordSize);
-  command.add_option("--record-size", "SIZE", "Bytes per record, up to 1MiB (default: 100)",
+  command.add_option("--record-size", "SIZE", "Bytes per record, up to 1MiB (default: that of --schema, or 100)",
                      [&request](const std::string& value) { request.set_record_size(parse_record_size(value)); });
+  const auto schema_options = std::make_shared<SchemaOptions>();
+  schema_options->declare(command, "");
   add_output_dataset_options(command, request, default_replica_count);
+  return [schema_options, &request] {
+    if (const std::optional<pb::Schema> schema = schema_options->load(request.record_size())) {
+      *request.mutable_schema() = *schema;
+      request.set_record_size(schema->record_size());
+    }
+    if (request.record_size() == 0) request.set_record_size(record::kDefaultRecordSize);
+  };
+}
+
+void set_job_action(Context& context, Command command, const std::shared_ptr<JobArguments>& arguments,
+                    const std::function<void()>& complete_request) {
+  command.set_action([&context, arguments, complete_request] {
+    complete_request();
+    run_job(context, *arguments);
+  });
 }
 
 void add_generate_command(Context& context, Command root) {
   const Command command = context.add_client_command(
       root, "generate", "Create a dataset of test records in parallel on the nodes",
       {"generate input --records 10000000", "generate skewed --records 1e8 --distribution heavy-keys --seed 7"});
-  pb::GenerateRequest& request = *declare_job(context, command)->request.mutable_generate();
-  add_new_dataset_options(command, request, kDefaultReplicaCount);
+  const std::shared_ptr<JobArguments> arguments = declare_job(context, command);
+  pb::GenerateRequest& request = *arguments->request.mutable_generate();
+  set_job_action(context, command, arguments, add_new_dataset_options(command, request, kDefaultReplicaCount));
   command
       .add_option("--records", "N", "Number of records",
                   [&request](const std::string& value) { request.set_record_count(parse_count(value)); })
@@ -47,13 +67,16 @@ void add_put_command(Context& context, Command root) {
       root, "put", "Upload files, spread evenly over nodes and disks",
       {"put input part-1.dat part-2.dat", "put input /data/tonight --replicas 3", "put input - < records.dat"});
   const auto options = std::make_shared<client::UploadOptions>();
-  add_new_dataset_options(command, *options->request.mutable_put(), kDefaultReplicaCount);
+  const auto complete_request = add_new_dataset_options(command, *options->request.mutable_put(), kDefaultReplicaCount);
   command.add_strings("PATH", "", "Files, directories, or - for stdin, in input order", options->paths).require();
   add_layout_options(command, *options);
   command.add_option("--expect-records", "N", kExpectRecordsHelp, options->expected_record_count, parse_count);
   command.add_option("--expect-files", "N", kExpectFilesHelp, options->expected_file_count, parse_count);
   add_job_options(command, options->request);
-  command.set_action([&context, options] { run_put_job(context, *options); });
+  command.set_action([&context, options, complete_request] {
+    complete_request();
+    run_put_job(context, *options);
+  });
 }
 
 void add_import_command(Context& context, Command root) {
@@ -61,8 +84,9 @@ void add_import_command(Context& context, Command root) {
       root, "import", "Register files that lie on the workers' disks in place, or copy them with --parity",
       {"import input --glob 'tonight/part-*' --expect-files 1600 --parity",
        "import input --glob '/mnt/nfs/*.dat' --shared"});
-  pb::ImportRequest& request = *declare_job(context, command)->request.mutable_import();
-  add_new_dataset_options(command, request, "1");
+  const std::shared_ptr<JobArguments> arguments = declare_job(context, command);
+  pb::ImportRequest& request = *arguments->request.mutable_import();
+  set_job_action(context, command, arguments, add_new_dataset_options(command, request, "1"));
   command
       .add_option("--glob", "PATTERN",
                   "A relative pattern is matched under every import root; repeatable, in input order",

@@ -2,9 +2,11 @@
 #include "cli/input_options.h"
 #include "cli/job_runner.h"
 #include "cli/progress_line.h"
+#include "cli/schema_options.h"
 #include "cli/text_output.h"
 #include "io/output_path.h"
 #include "io/paths.h"
+#include "record/schema/schema.h"
 #include "sort/file/file_sort.h"
 #include "util/cpu_count.h"
 #include "util/error.h"
@@ -19,9 +21,10 @@ constexpr std::size_t kMaxDefaultThreadCount = 8;
 
 void add_key_option(Command command, record::KeyFieldMessages& key, const std::string& default_key = "0:10") {
   command
-      .add_option("--key", "OFFSET:LENGTH[:TYPE][:desc]",
-                  fmt::format("Key field; repeatable (default: {}). TYPE is one of {}. The suffix :blanks-first "
-                              "accepts numbers that are all blanks or low-values",
+      .add_option("--key", "FIELD[:desc]",
+                  fmt::format("Key field; repeatable (default: {}). FIELD is a name of the schema, or "
+                              "OFFSET:LENGTH[:TYPE] with one of the types {}. The suffix :blanks-first accepts numbers "
+                              "that are all blanks or low-values",
                               default_key, fmt::join(record::list_key_type_names(), ", ")),
                   [&key](const std::string& value) { *key.Add() = parse_key_field(value); })
       .allow_repeats();
@@ -68,10 +71,14 @@ void add_sort_command(Context& context, Command root) {
                      *request.mutable_partition_like());
   command.add_option("--exchange", "ROUTE", "auto, direct, two-hop or deferred (default: auto, the planner's choice)",
                      [&request](const std::string& value) { request.set_exchange_route(parse_exchange_route(value)); });
+  const auto schema_options = std::make_shared<SchemaOptions>();
+  schema_options->declare(command, " (default: that of the INPUTs)");
   const auto dry_run = std::make_shared<bool>();
   command.add_flag("--dry-run", "Check the request and predict its time, without running it", *dry_run);
-  command.set_action([&context, arguments, dry_run] {
+  command.set_action([&context, arguments, schema_options, dry_run] {
     require_input(list_inputs(arguments->request.sort()).front());
+    if (const std::optional<pb::Schema> schema = schema_options->load(/*record_size=*/0))
+      *arguments->request.mutable_sort()->mutable_schema() = *schema;
     if (!*dry_run) return run_job(context, *arguments);
     const pb::Prediction prediction = context.get_api().plan_job(arguments->request);
     context.print_result(prediction, format_prediction(prediction));
@@ -80,6 +87,9 @@ void add_sort_command(Context& context, Command root) {
 
 struct SortFileArguments {
   sort::FileSortOptions options;
+  // Zero unless it is given.
+  std::uint32_t record_size = 0;
+  SchemaOptions schema;
   record::KeyFieldMessages key;
   bool replace = false;
 };
@@ -106,7 +116,11 @@ sort::FileSortResult sort_file_with_progress(Context& context, sort::FileSortOpt
 void run_sort_file(Context& context, const SortFileArguments& arguments) {
   sort::FileSortOptions options = arguments.options;
   require_input(options.input_paths.empty() ? "" : options.input_paths.front());
-  if (!arguments.key.empty()) options.key = record::SortKeyFormat(options.record_size, arguments.key).get_fields();
+  const std::optional<pb::Schema> schema = arguments.schema.load(arguments.record_size);
+  if (arguments.record_size > 0) options.record_size = arguments.record_size;
+  if (schema) options.record_size = schema->record_size();
+  if (!arguments.key.empty())
+    options.key = record::convert_key_fields(record::resolve_key_names(schema.value_or(pb::Schema()), arguments.key));
   const bool uses_stdout = io::is_standard_output(options.output_path);
   if (uses_stdout && context.is_json()) {
     throw InvalidInputError("--json and OUTPUT={} both need stdout", options.output_path.string());
@@ -149,8 +163,9 @@ void add_sort_file_command(Context& context, Command root) {
       .allow_repeats()
       .require();
   command.add_flag("--replace", "Replace OUTPUT if it is an existing file", arguments->replace);
-  command.add_option("--record-size", "SIZE", "Bytes per record, up to 1MiB (default: 100)", options.record_size,
-                     parse_record_size);
+  command.add_option("--record-size", "SIZE", "Bytes per record, up to 1MiB (default: that of --schema, or 100)",
+                     arguments->record_size, parse_record_size);
+  arguments->schema.declare(command, "");
   add_layout_options(command, options);
   add_key_option(command, arguments->key);
   add_unique_option(command, [&options](pb::UniqueMode mode) { options.unique = mode; });
