@@ -5,11 +5,11 @@
 #include <atomic>
 #include <condition_variable>
 #include <optional>
-#include <system_error>
 #include <thread>
 
 #include "plan/memory_reserve.h"
 #include "record/key_values.h"
+#include "util/concurrency/thread_limit.h"
 #include "util/concurrency/mutex.h"
 #include "util/concurrency/work_class.h"
 #include "util/logging.h"
@@ -33,10 +33,9 @@ pb::TaskFailure::Cause get_cause(const Error& error) {
 
 // The process cannot get another thread or more memory, which says nothing about the other workers.
 bool is_resource_exhaustion(const std::exception& error) {
-  const auto* system_error = dynamic_cast<const std::system_error*>(&error);
   return dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
          dynamic_cast<const MappingError*>(&error) != nullptr ||
-         (system_error != nullptr && system_error->code() == std::errc::resource_unavailable_try_again);
+         is_thread_limit_error(error);
 }
 
 pb::TaskFailure describe_failure(const std::exception_ptr& exception, bool is_in_reserve) {
@@ -45,7 +44,7 @@ pb::TaskFailure describe_failure(const std::exception_ptr& exception, bool is_in
   try {
     std::rethrow_exception(exception);
   } catch (const std::exception& error) {
-    failure.mutable_error()->set_message(replace_invalid_utf8(error.what()));
+    failure.mutable_error()->set_message(replace_invalid_utf8(describe_exception(error)));
     if (const auto* coded_error = dynamic_cast<const Error*>(&error)) {
       failure.set_cause(get_cause(*coded_error));
       code = coded_error->get_code();

@@ -11,7 +11,8 @@
 namespace pipesort::io {
 namespace {
 
-constexpr Seconds kCallThreadIdleTimeout{2};
+// Starting a thread takes a few percent of this, and idle threads count toward the system's limits.
+constexpr Seconds kCallThreadIdleTimeout{0.001};
 
 std::exception_ptr make_shutdown_error() {
   return std::make_exception_ptr(CancelledError("the file system's call queue has been shut down"));
@@ -42,7 +43,7 @@ std::shared_ptr<void> CallQueue::defer_destruction(std::shared_ptr<void> object,
 }
 
 bool CallQueue::provide_thread() {
-  if (thread_count_ >= std::min(max_thread_count_, running_.size() + queued_.size() + 1)) return true;
+  if (thread_count_ >= std::min(max_thread_count_, running_.size() + 1)) return true;
   try {
     std::thread([self = shared_from_this()] { self->run_thread(); }).detach();
     ++thread_count_;
@@ -75,6 +76,7 @@ void CallQueue::run_thread() {
 void CallQueue::run_next_call(MutexLock& lock) {
   const auto call = queued_.begin();
   running_.splice(running_.end(), queued_, call);
+  if (!queued_.empty()) provide_thread();
   call->start_time = Clock::now();
   const DiskResult result = run_unlocked(lock, [&]() -> DiskResult {
     const ScopedCallCounterReset reset(call->deadline_check_count);

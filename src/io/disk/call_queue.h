@@ -28,7 +28,7 @@ struct CallOptions {
 // it uses, and hold neither a shared mutex nor an arena's memory. Thread-safe.
 class CallQueue : public std::enable_shared_from_this<CallQueue> {
  public:
-  // Use std::make_shared. Threads start on demand and exit when idle. Each holds a reference to the queue.
+  // Use std::make_shared. Threads start on demand, and exit when idle. Each holds a reference to the queue.
   explicit CallQueue(std::size_t max_thread_count) : max_thread_count_(max_thread_count) {}
 
   // Does not block. `callback` gets the exception of `function`, or the reason for abandoning it.
@@ -92,7 +92,8 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
   };
 
   std::shared_ptr<void> defer_destruction(std::shared_ptr<void> object, const std::filesystem::path& path);
-  // Starts a thread if one more call needs it. Returns whether the queue has any.
+  // Starts a thread unless one is free or still starting. The thread that takes a call provides the next, so a burst of
+  // short calls needs few. Returns whether the queue has any thread.
   bool provide_thread() REQUIRES(mutex_);
   void enqueue(CallOptions options, std::function<void()> function, DiskCallback callback) REQUIRES(mutex_);
   void run_thread();

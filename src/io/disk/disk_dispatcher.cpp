@@ -14,7 +14,10 @@
 namespace pipesort::io {
 namespace {
 
-constexpr Seconds kThreadIdleTimeout{2};
+// Starting a thread takes a few percent of this, and idle threads count toward the system's limits.
+constexpr Seconds kThreadIdleTimeout{0.001};
+// Queued operations that wait for the head are checked this often, besides each submission and completion.
+constexpr Seconds kBlockedQueueInterval{0.1};
 // A request is overdue if it takes this much longer than its transfer should.
 constexpr double kOverdueSeconds = 0.05;
 // A disk with slower seeks has a head. Concurrent requests would make the kernel interleave streams on it.
@@ -38,8 +41,12 @@ void complete_operation(DiskOperation operation, const DiskResult& result) {
 }  // namespace
 
 DiskDispatcher::DiskDispatcher(std::filesystem::path directory, Seconds io_timeout, std::shared_ptr<Device> device,
-                               FileSystemRole role)
-    : directory_(std::move(directory)), io_timeout_(io_timeout), device_(std::move(device)), role_(role) {
+                               FileSystemRole role, std::size_t max_queue_depth)
+    : directory_(std::move(directory)),
+      io_timeout_(io_timeout),
+      device_(std::move(device)),
+      role_(role),
+      max_queue_depth_(max_queue_depth) {
   set_rates({});
 }
 
@@ -60,14 +67,18 @@ void DiskDispatcher::submit(DiskOperation operation) {
     return;
   }
   std::vector<DiskOperation> pieces = split_operation(std::move(operation), rate_estimator_.get_bytes_per_second());
-  while (thread_count_ < std::min(get_queue_depth(), busy_thread_count_ + queue_.get_size() + pieces.size())) {
-    // The existing threads also serve these pieces.
-    if (add_thread()) break;
-  }
   for (DiskOperation& piece : pieces) {
     get_queued_bytes(piece) += piece.size;
     queue_.push(std::move(piece));
   }
+  request_thread();
+}
+
+// The thread that takes an operation requests the next thread, so a burst of short operations needs few.
+void DiskDispatcher::request_thread() {
+  if (queue_.get_size() == 0) return;
+  // If no thread can be started, the busy ones serve the queue.
+  if (thread_count_ == busy_thread_count_ && thread_count_ < get_queue_depth()) add_thread();
   work_available_.notify_one();
 }
 
@@ -85,11 +96,10 @@ void DiskDispatcher::run_thread() {
   ::pthread_setname_np(::pthread_self(), "disk");
   MutexLock lock(mutex_);
   while (true) {
-    work_available_.wait_for(lock, kThreadIdleTimeout,
+    work_available_.wait_for(lock, queue_.get_size() == 0 ? kThreadIdleTimeout : kBlockedQueueInterval,
                              [&]() REQUIRES(mutex_) { return can_start_operation() || stop_source_.stop_requested(); });
-    // If operations are queued, they wait for running ones, whose threads will serve them.
-    if (!can_start_operation()) break;
-    run_next_operation(lock);
+    if (queue_.get_size() == 0) break;
+    if (can_start_operation()) run_next_operation(lock);
   }
   --thread_count_;
 }
@@ -100,7 +110,7 @@ void DiskDispatcher::run_next_operation(MutexLock& lock) {
   FairQueue::Selection selection = queue_.pop(now, rate_estimator_.get_bytes_per_second());
   const auto running = running_.insert(running_.end(), {std::move(selection.operation), selection.needs_seek, now});
   ++busy_thread_count_;
-  if (can_start_operation()) work_available_.notify_one();
+  request_thread();
   const bool preallocates = running->operation.request.may_preallocate && statistics_.calibrated_rates.is_hard_disk();
   const std::stop_token failure_stop = stop_source_.get_token();
   const DiskResult result = run_unlocked(lock, [&] { return execute(running->operation, preallocates, failure_stop); });
@@ -408,7 +418,7 @@ DiskDispatcher::Statistics DiskDispatcher::get_statistics() const {
 }
 
 std::size_t DiskDispatcher::get_queue_depth() const {
-  const std::size_t depth = device_->get_queue_depth();
+  const std::size_t depth = std::min(max_queue_depth_, device_->get_queue_depth());
   const bool is_rotational = statistics_.calibrated_rates.seek_seconds() >= kRotationalSeekSeconds;
   return is_rotational ? std::min(depth, kRotationalQueueDepth) : depth;
 }

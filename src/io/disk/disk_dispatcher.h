@@ -24,7 +24,7 @@ inline constexpr double kMaxLatencySeconds = 1;
 // Whether a dispatcher serves the file system of its disk directory, or another one such as an NFS mount.
 enum class FileSystemRole : std::uint8_t { kOwn, kExternal };
 
-// One request queue of a Disk. Threads start on demand, up to the device's queue depth, and exit when idle.
+// One request queue of a Disk. Threads start on demand, one at a time, up to the queue depth, and exit when idle.
 // Each holds a reference to the dispatcher, so one that hangs in the kernel can outlive the Disk. Thread-safe.
 class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
  public:
@@ -38,7 +38,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   };
 
   DiskDispatcher(std::filesystem::path directory, Seconds io_timeout, std::shared_ptr<Device> device,
-                 FileSystemRole role);
+                 FileSystemRole role, std::size_t max_queue_depth = SIZE_MAX);
 
   void submit(DiskOperation operation);
   // Cancels queued operations, and waits for the running ones and their callbacks, at most until the I/O deadline.
@@ -85,6 +85,8 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
 
   // Returns the std::system_error if the process cannot start a thread.
   std::exception_ptr add_thread() REQUIRES(mutex_);
+  // Wakes or starts a thread, if an operation is queued.
+  void request_thread() REQUIRES(mutex_);
   void run_thread();
   void run_next_operation(MutexLock& lock) REQUIRES(mutex_);
   DiskResult execute(const DiskOperation& operation, bool preallocates, const std::stop_token& failure_stop);
@@ -112,6 +114,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   const Seconds io_timeout_;
   const std::shared_ptr<Device> device_;
   const FileSystemRole role_;
+  const std::size_t max_queue_depth_;
   std::stop_source shutdown_source_;
 
   mutable Mutex mutex_;

@@ -16,22 +16,31 @@ ThreadGroup::~ThreadGroup() {
   threads_.clear();
 }
 
-void ThreadGroup::spawn(const std::string& name, std::function<void(const std::stop_token&)> function) {
+void ThreadGroup::spawn(const std::string& name, Function function) {
   constexpr std::size_t kMaxNameLength = 15;
   threads_.emplace_back([this, thread_name = name.substr(0, kMaxNameLength), function = std::move(function),
                          work_class = ScopedWorkClass::get_current()] {
     const ScopedWorkClass scope(work_class);
     pthread_setname_np(pthread_self(), thread_name.c_str());
-    try {
-      function(stop_source_.get_token());
-    } catch (...) {
-      {
-        const MutexLock lock(mutex_);
-        if (!first_exception_) first_exception_ = std::current_exception();
-      }
-      stop_source_.request_stop();
-    }
+    run_member(function);
   });
+}
+
+void ThreadGroup::run_and_join(const Function& function) {
+  run_member(function);
+  join();
+}
+
+void ThreadGroup::run_member(const Function& function) {
+  try {
+    function(stop_source_.get_token());
+  } catch (...) {
+    {
+      const MutexLock lock(mutex_);
+      if (!first_exception_) first_exception_ = std::current_exception();
+    }
+    stop_source_.request_stop();
+  }
 }
 
 void ThreadGroup::join() {

@@ -10,6 +10,7 @@
 
 #include "io/memory_limit.h"
 #include "plan/pipeline_settings.h"
+#include "util/concurrency/thread_limit.h"
 #include "util/concurrency/wait.h"
 #include "util/descriptor_limit.h"
 #include "util/logging.h"
@@ -26,6 +27,9 @@ constexpr std::uint64_t kBaseDescriptorCount = 256;
 constexpr std::uint64_t kDescriptorsPerMember = 2;
 // A worker does not know the cluster's size at its start. One that cannot join even a small sort would fail them all.
 constexpr std::uint64_t kMinMemberCount = 128;
+// A worker that has lacked a thread starts again once it can have this many.
+constexpr std::size_t kRestartThreadCount = 16;
+constexpr Seconds kThreadProbeInterval{1};
 
 std::unique_ptr<Task> create_task(const WorkerContext& context, pb::TaskSpec spec) {
   if (spec.has_dataset()) return create_dataset_task(context, std::move(*spec.mutable_dataset()));
@@ -63,6 +67,21 @@ void release_code_pages_periodically(const std::stop_token& stop) {
   while (sleep_unless_stopped(kReleaseInterval, stop)) release_code_pages();
 }
 
+// Returns false if the node could not start a thread that it needs to obey its coordinator. Its destruction ends its
+// tasks, which frees their threads, and the cluster recovers as from a restart of the process.
+bool try_run_node(const WorkerConfig& config, const std::stop_token& stop) {
+  try {
+    WorkerNode node(config, create_task, stop);
+    release_code_pages();
+    node.run(stop);
+    return true;
+  } catch (const std::exception& error) {
+    if (!is_thread_limit_error(error)) throw;
+    spdlog::error("worker_waits_for_threads error={}", quote_log_value(describe_exception(error)));
+    return false;
+  }
+}
+
 }  // namespace
 
 void run_worker(const std::filesystem::path& config_path, const std::stop_token& stop) {
@@ -86,9 +105,11 @@ void run_worker(const std::filesystem::path& config_path, const std::stop_token&
 
 void serve_worker(const WorkerConfig& config, const std::stop_token& stop) {
   try {
-    WorkerNode node(config, create_task, stop);
-    release_code_pages();
-    node.run(stop);
+    while (!try_run_node(config, stop)) {
+      do {
+        sleep_for(kThreadProbeInterval, stop);
+      } while (!can_start_threads(kRestartThreadCount));
+    }
   } catch (const CancelledError&) {
     if (!stop.stop_requested()) throw;
   }

@@ -5,7 +5,7 @@ import os
 import resource
 import subprocess
 import time
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -39,16 +39,14 @@ def restart_as_unprivileged_user(cluster, worker_index):
     wait_until(lambda: cluster.list_nodes()[f"worker-{worker_index}"]["state"] == "up", "the worker is up")
 
     def set_thread_limit(count):
-        if cluster.is_running("worker", worker_index):
-            subprocess.run([*setpriv, "prlimit", f"--pid={pid}", f"--nproc={count}:"], check=False)
+        subprocess.run([*setpriv, "prlimit", f"--pid={pid}", f"--nproc={count}:"], check=True)
 
     return set_thread_limit
 
 
 def kill_limited_worker(cluster, worker_index):
-    """The limit may have ended the worker already, or be ending it."""
-    with suppress(ProcessLookupError):
-        cluster.kill("worker", worker_index)
+    assert cluster.is_running("worker", worker_index)
+    cluster.kill("worker", worker_index)
     cluster.wait_until_down(worker_index)
 
 
@@ -94,18 +92,35 @@ def test_sort_with_parity_survives_a_brief_thread_limit(start_cluster):
 def test_worker_serves_reads_after_a_thread_limit(start_cluster):
     cluster = start_cluster(nodes=1, disks=1, threads=1)
     cluster.put_bytes("data", RECORDS, "--replicas", 1)
-    # A change of the catalog that arrives during the limit ends the worker. Such an attempt shows nothing.
-    for _ in range(5):
-        set_thread_limit = restart_as_unprivileged_user(cluster, 0)
-        cluster.get_bytes("data")
-        set_thread_limit(1)
-        cluster.run("get", "data", "-", expected_exit_code=None)
-        set_thread_limit(4000)
-        result = cluster.run("get", "data", "-", expected_exit_code=None)
-        if result.exit_code == 0:
-            break
-        wait_until(lambda: not cluster.is_running("worker", 0), "the worker has exited")
-    assert_same_records(result.stdout, RECORDS)
+    set_thread_limit = restart_as_unprivileged_user(cluster, 0)
+    cluster.get_bytes("data")
+    set_thread_limit(1)
+    cluster.run("get", "data", "-", expected_exit_code=None)
+    set_thread_limit(4000)
+    # A change of the catalog that arrives during the limit makes the worker register again.
+    wait_until(lambda: cluster.run("get", "data", "-", expected_exit_code=None).exit_code == 0, "the read succeeds")
+    assert_same_records(cluster.get_bytes("data"), RECORDS)
+
+
+def test_worker_without_threads_says_so_and_returns_when_it_gets_some(start_cluster):
+    cluster = start_cluster(nodes=3, disks=2, threads=1, failure_timeout="3s")
+    set_thread_limit = restart_as_unprivileged_user(cluster, 1)
+    cluster.put_bytes("input", RECORDS)
+    cluster.put_bytes("obsolete", RECORDS)
+    set_thread_limit(1)
+    # Each worker gets the new version of the catalog, and needs threads to store it and to delete its files.
+    cluster.run("rm", "obsolete")
+    cluster.wait_until_down(1)
+    log = (cluster.directory / "worker-1" / "worker.log").read_text()
+    assert "worker_waits_for_threads" in log and "kernel.pid_max" in log
+    assert cluster.is_running("worker", 1)
+
+    set_thread_limit(4000)
+    wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "up", "the worker is up")
+    status = cluster.run_json("sort", "input", "output")
+    assert len(status["nodes"]) == 3
+    assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
+    kill_limited_worker(cluster, 1)
 
 
 @pytest.mark.parametrize("node_count, options", [(2, []), (3, ["--replicas", 3]), (3, ["--parity"])],
@@ -173,7 +188,7 @@ def require_job_success(cluster):
 NEEDS_CONFIRMATION = pytest.mark.xfail(strict=False, raises=JobFailedError, reason="the commit needs that replica")
 
 
-@pytest.mark.xfail(strict=False, raises=JobFailedError, reason="each encoding needs the worker, unless it has exited")
+@pytest.mark.xfail(strict=False, raises=JobFailedError, reason="each encoding needs the worker while it is up")
 def test_sort_with_parity_on_three_workers_survives_a_lasting_thread_limit(start_cluster):
     cluster, _ = start_sort_with_thread_limit(start_cluster, "--parity")
     cluster.throttle_workers("1GB/s")

@@ -135,6 +135,17 @@ TEST(ThreadGroupTest, FirstExceptionCancelsTheOtherThreads) {
   EXPECT_THROW(threads.join(), IoError);
 }
 
+TEST(ThreadGroupTest, FunctionOnTheCallingThreadFailsAndIsCancelledWithTheOthers) {
+  BlockingQueue<int> queue;
+  const ThreadGroup::Function wait = [&](const std::stop_token& stop) { queue.pop(stop); };
+  const ThreadGroup::Function fail = [](const std::stop_token&) { throw IoError("injected"); };
+  for (const auto& [spawned, called] : {std::pair(wait, fail), std::pair(fail, wait)}) {
+    ThreadGroup threads;
+    threads.spawn("spawned", spawned);
+    EXPECT_THROW(threads.run_and_join(called), IoError);
+  }
+}
+
 TEST(MemoryArenaTest, DiscardsOnlyPagesThatLieWithinTheBuffer) {
   constexpr std::size_t kPageSize = 64 * kKiB;
   const Buffer buffer = std::make_shared<MemoryArena>(kMiB)->allocate(kMiB);
