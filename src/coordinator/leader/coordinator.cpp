@@ -240,6 +240,7 @@ void Coordinator::handle_tick() {
 pb::JobStatus Coordinator::submit_job(const pb::JobRequest& request, const std::string& client_name,
                                       const std::vector<std::string>& path_prefixes) {
   state_->begin_input();
+  state_->cluster.lineage.require_known_workers(request);
   // Workers that have registered since the last tick are committed with the job, so that a new leader awaits them.
   state_->cluster.membership.stage_changed_records();
   const std::string job_id = state_->queue.submit_job(request, client_name, path_prefixes);
@@ -430,6 +431,10 @@ void Coordinator::forget_node(const std::string& worker, bool force) {
   state_->cluster.membership.stage_changed_records();
   state_->term.catalog.commit();
 }
+
+ClientTable& Coordinator::get_clients() { return state_->cluster.clients; }
+
+CatalogLineage& Coordinator::get_lineage() { return state_->cluster.lineage; }
 
 void Coordinator::admit_client(const net::ClientIdentity& client) {
   state_->cluster.clients.stage_use(client);

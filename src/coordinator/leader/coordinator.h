@@ -12,6 +12,9 @@
 
 namespace pipesort::coordinator {
 
+class CatalogLineage;
+class ClientTable;
+
 enum class ImportCheckScope : std::uint8_t {
   kAllWorkers,
   // Those whose latest check has failed, or is outdated by a restart or a newly found bad replica.
@@ -95,6 +98,10 @@ class Coordinator {
   // Forgets a worker that is down. Throws RefusedError if it is up, or, without `force`, was draining and held a part
   // of an export, or holds files of an unavailable dataset.
   void forget_node(const std::string& worker, bool force = false);
+
+  // The parts that admit clients and workers.
+  ClientTable& get_clients();
+  CatalogLineage& get_lineage();
 
   // Records the first use of a named client's token. Throws AuthenticationError if it has been revoked.
   void admit_client(const net::ClientIdentity& client);
