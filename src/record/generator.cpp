@@ -88,6 +88,14 @@ Fill make_payments_fill(const GeneratorOptions& options) {
       options, [](MutableBytes record, std::uint64_t, RecordRandom& random) { write_payment_record(record, random); });
 }
 
+template <Encryption kEncryption>
+Fill make_transactions_fill(const GeneratorOptions& options) {
+  return make_record_fill(
+      options, [record_count = options.record_count](MutableBytes record, std::uint64_t index, RecordRandom& random) {
+        write_transaction_record(record, {record_count, kEncryption}, index, random);
+      });
+}
+
 // One signed amount of up to 11 digits, as the keys 0:6:packed, 6:11:zoned and 17:13:decimal.
 Fill make_amounts_fill(const GeneratorOptions& options) {
   return make_record_fill(options, [](MutableBytes record, std::uint64_t, RecordRandom& random) {
@@ -176,6 +184,9 @@ constexpr Distribution kDistributions[] = {
     {"sorted", [](const auto& options) { return make_ordered_fill(options, options.record_count, 0); }},
     {"reversed", [](const auto& options) { return make_ordered_fill(options, options.record_count, kMaxKey); }},
     {"payments", make_payments_fill},
+    {"transactions", make_transactions_fill<Encryption::kNone>},
+    {"transactions-encrypted", make_transactions_fill<Encryption::kAll>},
+    {"transactions-mixed", make_transactions_fill<Encryption::kSome>},
     {"amounts", make_amounts_fill},
     {"shared-prefix", make_shared_prefix_fill},
     {"long-shared-prefix", make_long_shared_prefix_fill},
