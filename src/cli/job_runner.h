@@ -38,7 +38,8 @@ pb::JobStatus follow_job(Context& context, const pb::JobStatus& initial_status);
 // Prints `status`. If the job has failed or been cancelled, then throws the Error that gives the exit code.
 void report_job(Context& context, const pb::JobStatus& status);
 
-// Adds --replicas, --parity, --replace and --allow-empty to a command that creates a dataset.
+// Adds --replicas, --parity, --compress, --no-compress, --replace and --allow-empty to a command that creates a
+// dataset.
 template <typename Request>
 void add_output_dataset_options(Command command, Request& request, const std::string& default_replica_count) {
   command.add_option("--replicas", "R", "Copies, in different failure domains (default: " + default_replica_count + ")",
@@ -47,6 +48,11 @@ void add_output_dataset_options(Command command, Request& request, const std::st
     command.add_flag("--parity", "One copy, with Reed-Solomon parity that survives two lost failure domains",
                      [&request] { request.set_parity(true); });
   }
+  Option compress =
+      command.add_flag("--compress", "Store the dataset compressed (default: only if all input datasets are)",
+                       [&request] { request.set_compress(true); });
+  command.add_flag("--no-compress", "Store plain records", [&request] { request.set_compress(false); })
+      .exclude(compress);
   command.add_flag("--replace", "Swap an existing dataset of that name atomically",
                    [&request] { request.set_replace(true); });
   command.add_flag("--allow-empty", "Accept an empty dataset under --replace, and empty files under --expect-files",

@@ -18,6 +18,7 @@
 #include "util/concurrency/buffer_pool.h"
 #include "util/concurrency/mutex.h"
 #include "util/concurrency/parallel.h"
+#include "util/cpu_count.h"
 #include "util/crc32.h"
 #include "util/logging.h"
 #include "util/random_id.h"
@@ -78,14 +79,15 @@ void validate_file_counts(const UploadListing& listing, const storage::InputExpe
 class Uploader {
  public:
   Uploader(ApiClient& api, Transfer& transfer, std::string job_id, const UploadListing& listing,
-           const record::InputLayout& layout, const storage::InputExpectation& expectation)
+           const record::InputLayout& layout, const storage::InputExpectation& expectation, bool compresses)
       : api_(api),
         transfer_(transfer),
         job_id_(std::move(job_id)),
         listing_(listing),
         inputs_(listing.inputs),
         layout_(layout),
-        expectation_(expectation) {}
+        expectation_(expectation),
+        compresses_(compresses) {}
 
   // Returns the files in input order.
   std::vector<pb::DataFile> upload(const std::stop_token& stop) {
@@ -305,8 +307,11 @@ class Uploader {
     }
     probe_omitted_workers();
     if (!std::ranges::all_of(targets, is_unreachable)) std::erase_if(targets, is_unreachable);
-    return std::make_unique<storage::FileWriter>(
-        context, storage::DataFileInfo{dataset_id_, file.id(), layout_.record_size, file.record_count()}, targets);
+    const storage::DataFileInfo info{dataset_id_, file.id(), layout_.record_size,
+                                     compresses_ ? 0 : file.record_count()};
+    auto writer = std::make_unique<storage::FileWriter>(context, info, targets);
+    if (compresses_) writer->enable_compression(&compression_threads_);
+    return writer;
   }
 
   pb::PutAllocation allocate_files(const pb::PutAllocationRequest& request, const std::stop_token& stop) {
@@ -324,6 +329,9 @@ class Uploader {
   const std::vector<record::InputSource>& inputs_;
   const record::InputLayout layout_;
   const storage::InputExpectation expectation_;
+  const bool compresses_;
+  // For a stream, and for fewer files than CPUs.
+  storage::CompressionThreads compression_threads_{get_cpu_count()};
   std::vector<std::uint64_t> input_record_counts_;
   // One for each file, or one for a whole stream.
   std::vector<record::Tally> tallies_;
@@ -456,7 +464,7 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
   const auto upload_records = [&] {
     Transfer transfer(transport, layout.record_size, options.on_progress);
     transfer.set_total_bytes(request.put().expected_bytes());
-    Uploader uploader(api, transfer, status.job_id(), listing, layout, expectation);
+    Uploader uploader(api, transfer, status.job_id(), listing, layout, expectation, request.put().compress());
     std::vector<pb::DataFile> files;
     const auto upload = [&](const std::stop_token& upload_stop) { files = uploader.upload(upload_stop); };
     const auto keep_alive = [&](const std::stop_token& call_stop) {

@@ -18,7 +18,20 @@ FileWriter::FileWriter(const StorageContext& context, const DataFileInfo& file,
 
 FileWriter::~FileWriter() { replicas_->cancel(); }
 
+void FileWriter::enable_compression(CompressionThreads* threads) {
+  // Aligned results spare append_stored_bytes() a copy.
+  compressor_ = std::make_unique<FileCompressor>(FileCompressor::Options{file_.record_size, kIoAlignment, threads});
+}
+
 void FileWriter::append(Buffer buffer, KnownCrcs block_crcs) {
+  if (compressor_) {
+    buffer = compressor_->compress(std::move(buffer), block_crcs);
+    block_crcs = compressor_->get_block_crcs();
+  }
+  append_stored_bytes(std::move(buffer), block_crcs);
+}
+
+void FileWriter::append_stored_bytes(Buffer buffer, KnownCrcs block_crcs) {
   const Bytes bytes = buffer.get_bytes();
   extend_checksums(checksums_, bytes, block_crcs);
   const std::size_t aligned_size = round_down(tail_.size() + bytes.size(), kIoAlignment);
@@ -46,6 +59,10 @@ void FileWriter::write_aligned(Buffer buffer) {
 
 void FileWriter::start_finish() {
   if (std::exchange(is_finishing_, true)) return;
+  if (compressor_) {
+    Buffer rest = compressor_->finish();
+    append_stored_bytes(std::move(rest), compressor_->get_block_crcs());
+  }
   if (!tail_.empty()) {
     Buffer last_block = allocate_heap_buffer(kIoAlignment);
     std::ranges::copy(tail_, last_block.data());
@@ -59,6 +76,7 @@ pb::DataFile FileWriter::finish(const std::stop_token& stop) {
   pb::DataFile file;
   file.set_id(file_.file_id);
   file.set_record_count(checksums_.size() / file_.record_size);
+  if (compressor_) compressor_->describe_file(file);
   for (pb::Replica& replica : replicas_->wait_until_finished(stop)) *file.add_replicas() = std::move(replica);
   return file;
 }

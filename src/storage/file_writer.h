@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "proto/storage.pb.h"
+#include "storage/file_compressor.h"
 #include "storage/files/storage_context.h"
 #include "util/crc32.h"
 
@@ -29,6 +30,11 @@ class FileWriter {
   // `block_crcs` is as in extend_checksums(). Throws IoError once all replicas have failed.
   void append(Buffer buffer, KnownCrcs block_crcs = {});
 
+  // Makes it a compressed file, before the first append(), which then takes whole records. `threads` may be null.
+  void enable_compression(CompressionThreads* threads = nullptr);
+  // Null without enable_compression().
+  const FileCompressor* get_compressor() const { return compressor_.get(); }
+
   std::uint64_t get_size() const { return checksums_.size(); }
   // Returns the last appended bytes, which the next append() inserts at the start of its buffer.
   const std::vector<std::byte>& get_unqueued_bytes() const { return tail_; }
@@ -37,7 +43,7 @@ class FileWriter {
   void start_finish();
 
   // Waits until every replica is synced or has failed, and returns the file with the synced ones, at least one.
-  // Its record_count is that of a plain file. Throws like append(), and CancelledError.
+  // Without enable_compression(), it is described as a plain file. Throws like append(), and CancelledError.
   pb::DataFile finish(const std::stop_token& stop);
 
   // Fails the replicas on `worker` that are not yet synced.
@@ -52,10 +58,12 @@ class FileWriter {
   double estimate_write_seconds(std::size_t size) const;
 
  private:
+  void append_stored_bytes(Buffer buffer, KnownCrcs block_crcs);
   void write_aligned(Buffer buffer);
 
   const DataFileInfo file_;
   const std::shared_ptr<ReplicaSet> replicas_;
+  std::unique_ptr<FileCompressor> compressor_;
   pb::ChecksumFile checksums_;
   std::uint64_t next_offset_ = 0;
   // The bytes after the last multiple of kIoAlignment, which have not been written yet.

@@ -152,10 +152,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     if (request.file_size() > std::uint64_t{std::numeric_limits<std::int64_t>::max()}) {
       throw InvalidInputError("file_size={} exceeds the largest file size", request.file_size());
     }
-    pb::ReadFileRequest audited_request = request;
-    audited_request.set_record_size(1);
-    audited_request.set_record_count(request.size());
-    read_permissions_.admit_read(call->get_client(), audited_request);
+    read_permissions_.admit_read(call->get_client(), request);
     // Validates the index.
     store_.get_directory(request.replica().disk_index());
     if (!call->get_client().is_administrator()) {

@@ -10,11 +10,6 @@
 
 namespace pipesort::storage {
 
-pb::ReadFileRequest make_read_request(const DataFileInfo& file, const pb::Replica& replica, std::uint64_t first_record,
-                                      std::uint64_t record_count) {
-  return make_read_request(file, replica, {first_record * file.record_size, record_count * file.record_size});
-}
-
 pb::ReadFileRequest make_read_request(const DataFileInfo& file, const pb::Replica& replica, StoredRange range) {
   pb::ReadFileRequest request;
   request.set_dataset_id(file.dataset_id);

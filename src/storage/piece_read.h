@@ -10,9 +10,6 @@
 namespace pipesort::storage {
 
 pb::ReadFileRequest make_read_request(const DataFileInfo& file, const pb::Replica& replica, StoredRange range);
-// The same for records of a plain file.
-pb::ReadFileRequest make_read_request(const DataFileInfo& file, const pb::Replica& replica, std::uint64_t first_record,
-                                      std::uint64_t record_count);
 
 // A worker has answered that its replica is missing, corrupt or changed, so a repeated request would not help.
 class RemoteReplicaError : public UnavailableError {

@@ -8,6 +8,7 @@
 #include "storage/files/block_checksums.h"
 #include "storage/files/buffers.h"
 #include "storage/files/file_store.h"
+#include "storage/framed_replica.h"
 #include "util/concurrency/mutex.h"
 
 namespace pipesort::storage {
@@ -36,6 +37,8 @@ record::InputFile describe_lines(const pb::ImportedFile& imported, std::size_t r
 
 }  // namespace
 
+struct DiskRead;
+
 struct ReplicaReader::Source : std::enable_shared_from_this<Source> {
   Source(FileStore& store, const DataFileInfo& info, pb::Replica replica)
       : store(store), info(info), replica(std::move(replica)) {
@@ -63,7 +66,7 @@ struct ReplicaReader::Source : std::enable_shared_from_this<Source> {
 
   struct Submission {
     // Weak, so that a read whose caller has given up does not keep its buffer while the open hangs.
-    std::weak_ptr<PendingRead::State> state;
+    std::weak_ptr<DiskRead> state;
     io::Disk* disk = nullptr;
     ReadMode mode = ReadMode::kVerified;
     io::DiskCallback callback;
@@ -130,8 +133,17 @@ struct ReplicaReader::Source : std::enable_shared_from_this<Source> {
   std::shared_ptr<const BlockHashes> tmpfs_checksums GUARDED_BY(mutex);
 };
 
-struct PendingRead::State {
-  ~State() { stop_source.request_stop(); }
+struct DiskRead final : PendingRead::Operation {
+  ~DiskRead() override { stop_source.request_stop(); }
+
+  bool wait_for(Seconds timeout, const std::stop_token& stop) override { return future.wait_for(timeout, stop); }
+  void visit_records(const PendingRead::Visitor& visit) const override;
+
+  RecordBlock wait(const std::stop_token& stop) override {
+    wait_for_disk(stop);
+    visit_records([](Bytes /*records*/) {});
+    return {std::move(*buffer), records};
+  }
 
   // Calls `function`, and rethrows its errors as failures of the replica. Corruption is logged for the bytes
   // [start, end) of a managed file, or for the whole of an imported one.
@@ -149,7 +161,7 @@ struct PendingRead::State {
     }
   }
 
-  void wait_for_transfer(const std::stop_token& stop) {
+  void wait_for_disk(const std::stop_token& stop) override {
     future.wait_until_ready(stop);
     std::size_t transferred_size = 0;
     // Without a file, the error is that of opening it.
@@ -204,7 +216,7 @@ struct PendingRead::State {
   bool is_on_tmpfs = false;
   // Present for an imported file of lines.
   std::optional<record::InputFile> lines;
-  // Set by wait_for_transfer(), and owned by `source`.
+  // Set by wait_for_disk(), and owned by `source`.
   const pb::ChecksumFile* checksums = nullptr;
   // The bytes of the file that have to arrive in `buffer`. They enclose `records`.
   std::uint64_t read_offset = 0;
@@ -215,11 +227,10 @@ struct PendingRead::State {
   std::vector<pb::ByteRange> bad_ranges;
   io::DiskFuture future;
   std::stop_source stop_source;
-  std::function<void(MutableBytes, const std::stop_token&)> fill;
 };
 
 void ReplicaReader::Source::submit_read(Submission submission) {
-  const std::shared_ptr<PendingRead::State> state = submission.state.lock();
+  const std::shared_ptr<DiskRead> state = submission.state.lock();
   if (!state) return;
   MutexLock lock(mutex);
   std::shared_ptr<io::File> file = shared_file.lock();
@@ -248,7 +259,7 @@ void ReplicaReader::Source::submit_read(Submission submission) {
 
 io::DiskCallback ReplicaReader::Source::add_bad_sector_search(Submission submission) {
   return [submission = std::move(submission)](const io::DiskResult& transfer) {
-    const std::shared_ptr<PendingRead::State> state = has_bad_sector(transfer) ? submission.state.lock() : nullptr;
+    const std::shared_ptr<DiskRead> state = has_bad_sector(transfer) ? submission.state.lock() : nullptr;
     if (!state) return submission.callback(transfer);
     const Source& source = *state->source;
     start_bad_sector_search(
@@ -262,8 +273,7 @@ io::DiskCallback ReplicaReader::Source::add_bad_sector_search(Submission submiss
          .known_damage =
              source.get_directory().get_damage_log().find_file(source.info.file_id).value_or(pb::DamagedFile()),
          .on_done = [submission, transfer](std::vector<pb::ByteRange> ranges) {
-           if (const std::shared_ptr<PendingRead::State> read = submission.state.lock())
-             read->bad_ranges = std::move(ranges);
+           if (const std::shared_ptr<DiskRead> read = submission.state.lock()) read->bad_ranges = std::move(ranges);
            submission.callback(transfer);
          }});
   };
@@ -294,40 +304,16 @@ io::DiskCallback ReplicaReader::Source::add_identity_check(std::shared_ptr<io::F
   };
 }
 
-PendingRead::PendingRead(Buffer buffer, std::function<void(MutableBytes, const std::stop_token&)> fill)
-    : state_(std::make_shared<State>()) {
-  state_->records = buffer.get_bytes();
-  state_->buffer = std::make_shared<Buffer>(std::move(buffer));
-  state_->fill = std::move(fill);
-}
-
-RecordBlock PendingRead::wait(const std::stop_token& stop) {
-  const PendingRead read(std::move(state_));
-  read.wait_for_disk(stop);
-  read.visit_records([](Bytes /*records*/) {});
-  return {std::move(*read.state_->buffer), read.state_->records};
-}
-
-bool PendingRead::wait_for(Seconds timeout, const std::stop_token& stop) const {
-  return !state_->source || state_->future.wait_for(timeout, stop);
-}
-
-void PendingRead::wait_for_disk(const std::stop_token& stop) const {
-  if (state_->fill) return state_->fill(state_->records, stop);
-  state_->wait_for_transfer(stop);
-}
-
-void PendingRead::visit_records(const std::function<void(Bytes records)>& visit) const {
-  const State& state = *state_;
-  if (state.lines) return state.visit_lines(*state.lines, visit);
-  if (!state.has_checksums) return visit(state.records);
-  Bytes remaining = state.records;
+void DiskRead::visit_records(const PendingRead::Visitor& visit) const {
+  if (lines) return visit_lines(*lines, visit);
+  if (!has_checksums) return visit(records);
+  Bytes remaining = records;
   std::exception_ptr first_error;
-  for (std::size_t start = 0; start < state.read_size; start += kChecksumBlockSize) {
-    const Bytes block(state.buffer->data() + start, std::min<std::size_t>(kChecksumBlockSize, state.read_size - start));
-    const std::uint64_t offset = state.read_offset + start;
+  for (std::size_t start = 0; start < read_size; start += kChecksumBlockSize) {
+    const Bytes block(buffer->data() + start, std::min<std::size_t>(kChecksumBlockSize, read_size - start));
+    const std::uint64_t offset = read_offset + start;
     try {
-      state.translate_errors([&] { verify_blocks(*state.checksums, offset, block); }, offset, offset + block.size());
+      translate_errors([&] { verify_blocks(*checksums, offset, block); }, offset, offset + block.size());
     } catch (const BadReplicaError&) {
       if (!first_error) first_error = std::current_exception();
     }
@@ -335,7 +321,7 @@ void PendingRead::visit_records(const std::function<void(Bytes records)>& visit)
     if (first_error) continue;
     const std::size_t verified_size =
         std::min<std::size_t>(block.data() + block.size() - remaining.data(), remaining.size());
-    const std::size_t size = round_down(verified_size, state.element_size);
+    const std::size_t size = round_down(verified_size, element_size);
     if (size > 0) visit(remaining.first(size));
     remaining = remaining.subspan(size);
   }
@@ -343,9 +329,16 @@ void PendingRead::visit_records(const std::function<void(Bytes records)>& visit)
 }
 
 ReplicaReader::ReplicaReader(FileStore& store, const DataFileInfo& file, pb::Replica replica)
-    : source_(std::make_shared<Source>(store, file, std::move(replica))) {}
+    : source_(std::make_shared<Source>(store, file, std::move(replica))) {
+  if (file.is_compressed()) framed_ = std::make_shared<FramedReplica>(*this, file.get_framed_shape());
+}
 
 bool ReplicaReader::is_outdated() const { return source_->is_outdated(); }
+
+void ReplicaReader::rethrow_as_damage(StoredRange range) const {
+  source_->record_damage(range.offset, range.offset + range.size);
+  rethrow_as_replica_error(source_->info, source_->replica);
+}
 
 PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record_count, Buffer buffer,
                                 ReadMode mode) const {
@@ -354,6 +347,7 @@ PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record
     throw InvalidInputError("first_record={} and record_count={} do not lie in a file with record_count={}",
                             first_record, record_count, info.record_count);
   }
+  if (framed_) return framed_->read(first_record, record_count, std::move(buffer), mode);
   return start_read({first_record * info.record_size, record_count * info.record_size}, info.record_size,
                     std::move(buffer), mode, /*on_complete=*/{});
 }
@@ -374,7 +368,7 @@ PendingRead ReplicaReader::read_bytes(StoredRange range, Buffer buffer, ReadMode
 
 PendingRead ReplicaReader::start_read(StoredRange range, std::size_t element_size, Buffer buffer, ReadMode mode,
                                       Callback on_complete) const {
-  auto state = std::make_shared<PendingRead::State>();
+  auto state = std::make_shared<DiskRead>();
   state->source = source_;
   state->element_size = element_size;
   state->has_checksums = mode != ReadMode::kSample && !source_->replica.has_imported();

@@ -6,6 +6,7 @@
 
 #include "storage/files/manifest_layout.h"
 #include "storage/files/storage_context.h"
+#include "storage/pending_read.h"
 
 namespace pipesort::storage {
 
@@ -28,41 +29,7 @@ enum class ReadMode : std::uint8_t {
   kSample,
 };
 
-// Records, and the buffer that they lie in. They need not start at the buffer's first byte.
-struct RecordBlock {
-  Buffer buffer;
-  MutableBytes records;
-};
-
-// A read that was submitted to a disk. It may be destroyed at any time; the buffer is released when the disk is done.
-class PendingRead {
- public:
-  struct State;
-
-  PendingRead() = default;
-  explicit PendingRead(std::shared_ptr<State> state) : state_(std::move(state)) {}
-  // Not a disk's read: wait_for_disk() calls `fill`, which writes the records to the bytes of `buffer`, or throws.
-  // Without `fill` they are there already, and only visit_records() may be called.
-  PendingRead(Buffer buffer, std::function<void(MutableBytes, const std::stop_token&)> fill);
-
-  // Waits for the disk, then verifies checksums, or an imported file's identity and lines, on the calling thread. Call
-  // it once. Throws BadReplicaError, InvalidRecordError and CancelledError.
-  RecordBlock wait(const std::stop_token& stop);
-
-  // Returns whether the disk has finished within `timeout`, or the read needs no disk. Throws CancelledError.
-  bool wait_for(Seconds timeout, const std::stop_token& stop) const;
-
-  // The first half of wait(): all but the verification of a managed file's checksums, and of lines.
-  void wait_for_disk(const std::stop_token& stop) const;
-
-  // The second half, for a caller that reads all records: passes them to `visit` in order, each piece directly after
-  // its checksum has been verified, while it is in the CPU cache. Requires wait_for_disk(). Throws BadReplicaError and
-  // InvalidRecordError.
-  void visit_records(const std::function<void(Bytes records)>& visit) const;
-
- private:
-  std::shared_ptr<State> state_;
-};
+class FramedReplica;
 
 // Reads ranges of one replica on this worker. Construction does no I/O, and a descriptor is open only while
 // reads are pending, so a task may hold a reader for each of thousands of files. Thread-safe.
@@ -76,6 +43,7 @@ class ReplicaReader {
   // Does not block. Submits a read of records [first_record, first_record + record_count), which must not be empty.
   // `buffer` needs get_read_capacity() or get_sample_read_capacity(). All failures of the replica are reported by
   // PendingRead::wait().
+  // The frames of a compressed file are always verified, and take heap memory if they do not fit in `buffer`.
   PendingRead read(std::uint64_t first_record, std::uint64_t record_count, Buffer buffer,
                    ReadMode mode = ReadMode::kVerified) const;
 
@@ -88,6 +56,10 @@ class ReplicaReader {
   // checksums of the earlier copy, and records no damage.
   bool is_outdated() const;
 
+  // Call it in the handler of a CorruptionError that bytes of `range` have caused. Logs them as damaged, and throws
+  // BadReplicaError.
+  [[noreturn]] void rethrow_as_damage(StoredRange range) const;
+
   struct Source;
 
  private:
@@ -96,6 +68,8 @@ class ReplicaReader {
                          Callback on_complete) const;
 
   std::shared_ptr<Source> source_;
+  // Null for a plain file.
+  std::shared_ptr<FramedReplica> framed_;
 };
 
 }  // namespace pipesort::storage

@@ -27,6 +27,8 @@ void Dataset::set_manifest(pb::Manifest manifest) {
   auto pointer = std::make_shared<const pb::Manifest>(std::move(manifest));
   parity_index_ = std::make_shared<const storage::ParityIndex>(pointer);
   manifest_ = std::move(pointer);
+  stored_bytes_ = storage::sum_stored_sizes(*manifest_);
+  is_compressed_ = storage::is_compressed(*manifest_);
   files_.clear();
   replicas_by_worker_.clear();
   condition_version_ = update_version_ = 0;
@@ -95,6 +97,8 @@ pb::DatasetStatus Dataset::get_status(const Membership& membership) const {
   status.set_health(condition.health);
   status.set_record_count(header.tally().record_count());
   status.set_record_size(header.record_size());
+  status.set_stored_bytes(stored_bytes_);
+  status.set_is_compressed(is_compressed_);
   if (header.has_checksum()) status.set_checksum(record::Tally::from_message(header.tally()).format_checksum());
   *status.mutable_key() = header.key();
   status.set_replica_count(header.replica_count());

@@ -80,6 +80,8 @@ class Dataset {
   };
 
   ManifestPointer manifest_;
+  std::uint64_t stored_bytes_ = 0;
+  bool is_compressed_ = false;
   std::shared_ptr<const storage::ParityIndex> parity_index_;
   // By ascending ID.
   std::vector<FileEntry> files_;

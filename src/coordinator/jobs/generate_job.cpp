@@ -133,6 +133,7 @@ class GenerateJob final : public Job {
         pb::GenerateTask& task = *get_or_add_spec(specs, replica.worker(), manifest_.header()).mutable_generate();
         task.set_distribution(request_.distribution());
         task.set_seed(request_.seed());
+        task.set_compresses(request_.compress());
         task.set_dataset_record_count(request_.record_count());
         pb::GenerateTask::File& entry = *task.add_files();
         entry.set_file_id(file->id());
@@ -153,7 +154,7 @@ class GenerateJob final : public Job {
   // Adds the created replicas to the manifest, in the order of `targets`. Returns an error message, if there is any.
   std::string record_results(const TaskOutcomes& outcomes, const Targets& targets) {
     std::string failure = describe_first_failure(outcomes);
-    std::set<std::pair<std::string, std::uint64_t>> created_replicas;
+    std::map<std::pair<std::string, std::uint64_t>, const pb::FileResult*> created_replicas;
     for (const auto& [worker, outcome] : outcomes) {
       if (!outcome.has_succeeded()) failed_workers_.insert(worker);
       for (const pb::FileResult& result : outcome.report.dataset_result().files()) {
@@ -162,7 +163,7 @@ class GenerateJob final : public Job {
           failed_workers_.insert(worker);
           continue;
         }
-        created_replicas.emplace(worker, result.file_id());
+        created_replicas[{worker, result.file_id()}] = &result;
         const record::Tally tally = record::Tally::from_message(result.tally());
         if (tallies_.emplace(result.file_id(), tally).first->second != tally) {
           throw ProofError("worker {} generated other records for a file than another worker did", worker);
@@ -171,9 +172,15 @@ class GenerateJob final : public Job {
     }
     for (pb::DataFile* file : list_files(manifest_)) {
       if (!targets.contains(file->id())) continue;
+      const pb::FileResult* first_result = nullptr;
       for (const pb::Replica& replica : targets.at(file->id())) {
-        if (created_replicas.contains({replica.worker(), file->id()})) *file->add_replicas() = replica;
+        const auto created = created_replicas.find({replica.worker(), file->id()});
+        if (created == created_replicas.end()) continue;
+        if (first_result == nullptr) first_result = created->second;
+        // Another version of zstd may give other bytes. The first replica is then copied before the commit.
+        if (created->second->stored_crc() == first_result->stored_crc()) *file->add_replicas() = replica;
       }
+      if (first_result != nullptr && first_result->has_frames()) *file->mutable_frames() = first_result->frames();
     }
     return failure;
   }

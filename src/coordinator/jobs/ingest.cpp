@@ -57,7 +57,8 @@ ReplicaPlacement exclude_disks(const ReplicaPlacement& placement, const DiskIdSe
 
 }  // namespace
 
-void Ingest::start(pb::Manifest manifest, std::vector<ImportSource> sources) {
+void Ingest::start(pb::Manifest manifest, std::vector<ImportSource> sources, bool compresses) {
+  compresses_ = compresses;
   source_files_.Swap(manifest.mutable_source_files());
   const pb::DatasetHeader& header = manifest.header();
   header_ = header;
@@ -78,10 +79,7 @@ void Ingest::start(pb::Manifest manifest, std::vector<ImportSource> sources) {
   if (files_.empty()) return commit();
   // The plan of the parity takes memory in proportion to the input's size, so it must follow this check.
   context_.reserve_space(required_space);
-  for (std::size_t index = 0; index < files_.size(); ++index) {
-    copies_[index].file_id = context_.generate_id();
-    indexes_by_file_id_[copies_[index].file_id] = index;
-  }
+  for (std::size_t index = 0; index < files_.size(); ++index) assign_file_id(index);
   encoding_.set_producer({.plan_tasks =
                               [this](const pb::ParityPlan& plan) {
                                 context_.set_phase("copy");
@@ -121,6 +119,11 @@ DiskIdSet Ingest::find_disks_without_spare_space() const {
   return context_.get_space_ledger().find_full_disks(context_.get_job_id(), plan_space);
 }
 
+void Ingest::assign_file_id(std::size_t index) {
+  copies_[index].file_id = context_.generate_id();
+  indexes_by_file_id_[copies_[index].file_id] = index;
+}
+
 SpaceRequirement Ingest::compute_space() const {
   SpaceRequirement space;
   for (std::size_t index = 0; index < files_.size(); ++index) {
@@ -139,6 +142,7 @@ pb::Manifest Ingest::make_manifest() const {
     pb::DataFile file;
     file.set_id(copies_[index].file_id);
     file.set_record_count(files_[index].record_count);
+    if (const auto& frames = copies_[index].frames) *file.mutable_frames() = *frames;
     *file.add_replicas() = files_[index].target;
     append_imported_file(manifest, std::move(file), copies_[index].tally.value_or(record::Tally()).checksum);
   }
@@ -157,6 +161,7 @@ TaskSpecs Ingest::plan_tasks(const pb::ParityPlan* parity) const {
   for (const std::size_t index : indexes) {
     const IngestFile& file = files_[index];
     pb::DatasetTaskSpec& spec = get_or_add_spec(specs, file.target.worker(), header_);
+    spec.mutable_ingest()->set_compresses(compresses_);
     pb::IngestTask::File& entry = *spec.mutable_ingest()->add_files();
     entry.set_file_id(copies_[index].file_id);
     entry.set_disk_index(file.target.disk_index());
@@ -190,6 +195,7 @@ void Ingest::record_results(const TaskOutcomes& outcomes) {
       if (result.failure().empty()) {
         const std::size_t index = indexes_by_file_id_.at(result.file_id());
         copies_[index].tally = record::Tally::from_message(result.tally());
+        if (result.has_frames()) copies_[index].frames = result.frames();
         if (!result.has_fallback_target()) continue;
         ++redirected_counts[{worker, files_[index].target.disk_index()}];
         files_[index].target = result.fallback_target();
@@ -217,6 +223,8 @@ void Ingest::continue_copies() {
     const bool is_usable = is_replica_usable(workers, copy.file_id, target);
     if (!is_usable) copy.tally.reset();
     if (copy.tally) continue;
+    // Another version of zstd may give other bytes than the parity of the first attempt has.
+    if (compresses_) assign_file_id(index);
     (is_usable && !failed_disks_.contains({target.worker(), target.disk_index()}) ? staying_files : moving_files)
         .push_back(&files_[index]);
   }

@@ -16,7 +16,7 @@ class Ingest {
 
   // `manifest` needs source_files, and a header with record_size, the record count and the protection. Throws
   // InsufficientSpaceError.
-  void start(pb::Manifest manifest, std::vector<ImportSource> sources);
+  void start(pb::Manifest manifest, std::vector<ImportSource> sources, bool compresses = false);
 
   double get_progress() const { return encoding_.get_progress(); }
   // It has the checksum once all files are copied.
@@ -28,10 +28,13 @@ class Ingest {
     std::uint64_t file_id = 0;
     // Present while the file is believed to be on its target.
     std::optional<record::Tally> tally;
+    // Of a compressed file, with the tally.
+    std::optional<pb::FrameLayout> frames;
   };
 
   // Calls `place_files` until the uncopied files fit, and then assigns the fallback targets.
   void place_within_space(const std::function<void(const ReplicaPlacement&)>& place_files);
+  void assign_file_id(std::size_t index);
   SpaceRequirement compute_space() const;
   DiskIdSet find_disks_without_spare_space() const;
   // Lists each file on its target.
@@ -49,6 +52,7 @@ class Ingest {
   PreCommit pre_commit_;
   RetryBudget retries_;
   pb::DatasetHeader header_;
+  bool compresses_ = false;
   google::protobuf::RepeatedPtrField<pb::SourceFiles> source_files_;
   std::vector<ImportSource> sources_;
   std::vector<IngestFile> files_;

@@ -16,6 +16,8 @@
 #include "record/schema/schema.h"
 #include "record/sort_key.h"
 #include "storage/copied_files.h"
+#include "storage/files/manifest_layout.h"
+#include "storage/files/storage_context.h"
 #include "storage/input_selection.h"
 #include "util/json.h"
 #include "util/numeric.h"
@@ -284,8 +286,8 @@ class PutJob final : public Job {
     if (!may_get_space || seconds >= space_deadline_seconds_) return false;
     const double parity_fraction = plan::estimate_parity_fraction(std::max<std::size_t>(
         make_placement(context_.get_workers(), unneeded_workers_).get_domain_count(), header_.parity_count() + 1));
-    const auto record_bytes = static_cast<double>(header_.tally().record_count() * request_.record_size());
-    return !has_room(static_cast<std::uint64_t>(kParitySpaceMargin * parity_fraction * record_bytes));
+    const auto stored_bytes = static_cast<double>(storage::sum_stored_sizes(uploaded_));
+    return !has_room(static_cast<std::uint64_t>(kParitySpaceMargin * parity_fraction * stored_bytes));
   }
 
   void start_encoding_if_ready() {
@@ -303,7 +305,7 @@ class PutJob final : public Job {
       auto& replicas = *partition.mutable_files(0)->mutable_replicas();
       replicas.DeleteSubrange(1, replicas.size() - 1);
     }
-    const bool is_large = header_.tally().record_count() > kMaxUnconfirmedBytes / request_.record_size();
+    const bool is_large = storage::sum_stored_sizes(manifest) > kMaxUnconfirmedBytes;
     is_large ? confirm_file_sizes(std::move(manifest)) : start_pre_commit(std::move(manifest));
   }
 
@@ -441,12 +443,26 @@ class PutJob final : public Job {
     validate_dataset_size("put", record_count, request_.record_size());
   }
 
+  void validate_frames(const pb::DataFile& file) const {
+    if (file.has_frames() != request_.compress()) {
+      throw InvalidInputError("put has compress={}, but file {} has {}frames", request_.compress(),
+                              format_id(file.id()), file.has_frames() ? "" : "no ");
+    }
+    try {
+      if (file.has_frames())
+        storage::make_file_info(/*dataset_id=*/0, file.id(), request_.record_size(), file).get_framed_shape();
+    } catch (const CorruptionError& error) {
+      throw InvalidInputError("put file {}: {}", format_id(file.id()), error.what());
+    }
+  }
+
   void validate_commit(const pb::PutCommitRequest& request) const {
     std::unordered_set<std::uint64_t> file_ids;
     Uint128 record_count = 0;
     for (const pb::DataFile& file : request.files()) {
       if (!file_ids.insert(file.id()).second) throw InvalidInputError("put lists file {} twice", format_id(file.id()));
       record_count += file.record_count();
+      validate_frames(file);
       std::set<std::string> holders;
       for (const pb::Replica& replica : file.replicas()) {
         if (!replica.has_imported()) holders.insert(replica.worker());

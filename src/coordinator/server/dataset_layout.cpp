@@ -9,6 +9,9 @@
 namespace pipesort::coordinator {
 namespace {
 
+// No file can have this path, so a program that knows no frames fails instead of taking them for records.
+constexpr const char* kPathOfCompressedFile = "/dev/null/compressed-dataset";
+
 using NodesByName = std::map<std::string, const pb::NodeStatus*>;
 
 pb::FileLocation locate_replica(std::uint64_t dataset_id, std::uint64_t file_id, const pb::Replica& replica,
@@ -38,6 +41,7 @@ std::string find_missing_terminator(const pb::ImportedFile& imported, std::uint6
 pb::FileLayout describe_file(const pb::DatasetHeader& header, const pb::DataFile& file, const NodesByName& nodes) {
   pb::FileLayout layout;
   layout.set_record_count(file.record_count());
+  if (file.has_frames()) *layout.mutable_frames() = file.frames();
   const auto is_on_member = [&](const pb::Replica& replica) { return nodes.contains(replica.worker()); };
   const bool has_member_replica = std::ranges::any_of(file.replicas(), is_on_member);
   for (const pb::Replica& replica : file.replicas()) {
@@ -45,6 +49,7 @@ pb::FileLayout describe_file(const pb::DatasetHeader& header, const pb::DataFile
     if (has_member_replica && !is_on_member(replica)) continue;
     pb::FileLocation& location = *layout.add_locations() =
         locate_replica(header.dataset_id(), file.id(), replica, nodes);
+    if (file.has_frames()) location.set_compressed_path(std::exchange(*location.mutable_path(), kPathOfCompressedFile));
     location.set_missing_terminator(
         find_missing_terminator(replica.imported(), file.record_count() * header.record_size()));
   }

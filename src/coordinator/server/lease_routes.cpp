@@ -1,6 +1,7 @@
 #include "coordinator/server/lease_routes.h"
 
 #include "record/key_field.h"
+#include "storage/files/manifest_layout.h"
 #include "storage/replica_signature.h"
 #include "util/hex.h"
 #include "util/json.h"
@@ -30,11 +31,15 @@ HttpResponse acquire_lease(LeaderState& state, const HttpRequest& request) {
   pb::ReadLease lease =
       state.call(&Coordinator::acquire_lease, request.path_parameter, get_holder_name(request.client));
   const pb::DatasetHeader& header = lease.manifest().header();
-  if (format_version < kTypedKeyFormatVersion &&
-      !std::ranges::all_of(record::convert_key_fields(header.key()), &record::KeyField::is_plain)) {
+  const auto require_version = [&](std::uint64_t min_version, std::string_view feature) {
+    if (format_version >= min_version) return;
     state.call(&Coordinator::release_lease, lease.lease_id());
-    throw InvalidInputError("dataset {} has typed keys: upgrade the client, or pass format_version={}", header.name(),
-                            kTypedKeyFormatVersion);
+    throw InvalidInputError("dataset {} has {}: upgrade the client, or pass format_version={}", header.name(), feature,
+                            min_version);
+  };
+  if (storage::is_compressed(lease.manifest())) require_version(storage::kCompressedFormatVersion, "compressed files");
+  if (!std::ranges::all_of(record::convert_key_fields(header.key()), &record::KeyField::is_plain)) {
+    require_version(kTypedKeyFormatVersion, "typed keys");
   }
   request.audit.add_field("dataset_id", format_id(header.dataset_id()));
   request.audit.add_field("lease_id", format_id(lease.lease_id()));

@@ -106,9 +106,15 @@ ShareReads plan_share_reads(const SortParameters& parameters, const pb::RoundPla
   for (const std::uint32_t file_index : file_indexes) {
     const SortFile& file = parameters.files[file_index];
     const SortInput& input = parameters.inputs[file.input_index];
-    reads.add_lost_file(*input.parity_index, file.file->id(), /*is_data_scanned=*/!input.is_presorted);
+    reads.add_lost_file(*input.parity_index, file.file->id(),
+                        /*is_data_scanned=*/!input.is_presorted && !file.file->has_frames());
   }
-  return {reads.choose_skipped_columns(), reads.get_source_file_ids()};
+  ShareReads share_reads{reads.choose_skipped_columns(), reads.get_source_file_ids()};
+  // The served bytes of a compressed file are not whole frames, so its owner cannot scan them.
+  for (const SortFile& file : parameters.files) {
+    if (file.file->has_frames()) share_reads.source_file_ids.erase(file.file->id());
+  }
+  return share_reads;
 }
 
 pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const WorkerMap& workers,

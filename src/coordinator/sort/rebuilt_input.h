@@ -24,7 +24,7 @@ pb::InputFile make_share_file(const SortParameters& parameters, const pb::Rebuil
 
 struct ShareReads {
   storage::SkippedColumns skipped_columns;
-  // The input files that are read.
+  // The plain input files that are read.
   std::set<std::uint64_t> source_file_ids;
 };
 

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "sort/runs/transpose.h"
+#include "record/frames/transpose.h"
 #include "util/error.h"
 
 namespace pipesort::sort {
@@ -22,7 +22,8 @@ Bytes BlockCodec::compress(Bytes records) {
   if (is_transposed_) {
     const std::size_t record_count = records.size() / tagged_size_;
     uncompressed_.resize(records.size());
-    transpose_bytes(records.data(), tagged_size_, uncompressed_.data(), record_count, record_count, tagged_size_);
+    record::transpose_bytes(records.data(), tagged_size_, uncompressed_.data(), record_count, record_count,
+                            tagged_size_);
     records = uncompressed_;
   }
   const int size = static_cast<int>(records.size());
@@ -50,8 +51,8 @@ void BlockCodec::copy_records(std::size_t first_index, MutableBytes destination)
     std::memcpy(destination.data(), &uncompressed_[first_index * tagged_size_], destination.size());
     return;
   }
-  transpose_bytes(&uncompressed_[first_index], uncompressed_.size() / tagged_size_, destination.data(), tagged_size_,
-                  tagged_size_, destination.size() / tagged_size_);
+  record::transpose_bytes(&uncompressed_[first_index], uncompressed_.size() / tagged_size_, destination.data(),
+                          tagged_size_, tagged_size_, destination.size() / tagged_size_);
 }
 
 }  // namespace pipesort::sort

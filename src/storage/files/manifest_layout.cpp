@@ -76,7 +76,15 @@ std::vector<const pb::DataFile*> list_files(const pb::Manifest& manifest) {
   return files;
 }
 
-std::uint32_t choose_format_version(const pb::Manifest& /*manifest*/) { return kManifestFormatVersion; }
+bool is_compressed(const pb::Manifest& manifest) {
+  return std::ranges::any_of(manifest.partitions(), [](const pb::Partition& partition) {
+    return std::ranges::any_of(partition.files(), &pb::DataFile::has_frames);
+  });
+}
+
+std::uint32_t choose_format_version(const pb::Manifest& manifest) {
+  return is_compressed(manifest) ? kCompressedFormatVersion : kCompressedFormatVersion - 1;
+}
 
 std::uint64_t sum_stored_sizes(const pb::Manifest& manifest) {
   std::uint64_t size = 0;

@@ -12,7 +12,9 @@
 namespace pipesort::storage {
 
 // Earlier versions are read as they are. docs/storage-format.md lists what each one lacks.
-inline constexpr std::uint32_t kManifestFormatVersion = 3;
+inline constexpr std::uint32_t kManifestFormatVersion = 4;
+// The first that can have compressed files.
+inline constexpr std::uint32_t kCompressedFormatVersion = 4;
 
 // Managed files have one checksum per block of this size.
 inline constexpr std::size_t kChecksumBlockSize = 16 * kKiB;
@@ -41,7 +43,11 @@ struct FileOrdinals {
 std::vector<pb::DataFile*> list_files(pb::Manifest& manifest);
 std::vector<const pb::DataFile*> list_files(const pb::Manifest& manifest);
 
-// Returns the format_version of a new manifest.
+// Returns whether the dataset has a compressed file. All of its data files then are.
+bool is_compressed(const pb::Manifest& manifest);
+
+// Returns the format_version of a new manifest. That of a plain dataset stays readable for programs that know no
+// frames.
 std::uint32_t choose_format_version(const pb::Manifest& manifest);
 
 // Returns the bytes that each replica of `file` takes. Only a compressed file states them, so manifests of all versions

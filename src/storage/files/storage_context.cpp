@@ -9,6 +9,12 @@ bool StorageContext::is_local(const std::string& worker) const {
   return store != nullptr && store->get_worker_name() == worker;
 }
 
+record::FramedFileShape DataFileInfo::get_framed_shape() const {
+  const record::FramedFileShape shape{record_size, record_count, frame_record_count, get_stored_size()};
+  shape.validate();
+  return shape;
+}
+
 std::vector<ReplicaTarget> get_replica_targets(const pb::DataFile& file, const WorkerAddresses& addresses) {
   std::vector<ReplicaTarget> targets;
   for (const pb::Replica& replica : file.replicas()) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "proto/dataset.pb.h"
+#include "record/frames/frame_index.h"
 #include "util/clock.h"
 #include "util/concurrency/memory_arena.h"
 #include "util/error.h"
@@ -53,6 +54,9 @@ struct DataFileInfo {
   std::uint32_t frame_record_count = 0;
 
   std::uint64_t get_stored_size() const { return stored_size.value_or(record_count * record_size); }
+  bool is_compressed() const { return frame_record_count > 0; }
+  // Throws CorruptionError unless the fields describe a compressed file.
+  record::FramedFileShape get_framed_shape() const;
 };
 
 // `file` is a pb::DataFile, or another message with its record_count and frames.

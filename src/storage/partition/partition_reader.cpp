@@ -4,6 +4,7 @@
 
 #include "storage/files/manifest_layout.h"
 #include "storage/partition/extent_reader.h"
+#include "storage/partition/framed_partition_reader.h"
 #include "util/random_id.h"
 
 namespace pipesort::storage {
@@ -39,6 +40,10 @@ PartitionReader::PartitionReader(const StorageContext& context, const Options& o
                 format_id(partition.files(0).id()));
   }
   const std::vector<Extent> extents = select_extents(partition, options);
+  if (!extents.empty() && std::ranges::any_of(partition.files(), &pb::DataFile::has_frames)) {
+    framed_reader_ = std::make_unique<FramedPartitionReader>(context, options, partition, extents, addresses, stop);
+    return;
+  }
   ExtentReader::Plan plan{.element_size = options.record_size};
   for (const Extent& extent : extents) {
     plan.extents.push_back(
@@ -49,6 +54,8 @@ PartitionReader::PartitionReader(const StorageContext& context, const Options& o
 
 PartitionReader::~PartitionReader() = default;
 
-Buffer PartitionReader::read_next(const std::stop_token& stop) { return plain_reader_->read_next(stop); }
+Buffer PartitionReader::read_next(const std::stop_token& stop) {
+  return framed_reader_ ? framed_reader_->read_next(stop) : plain_reader_->read_next(stop);
+}
 
 }  // namespace pipesort::storage

@@ -10,12 +10,13 @@
 namespace pipesort::storage {
 
 class ExtentReader;
+class FramedPartitionReader;
 class ParitySources;
 
 // Returns a partition that consists of `file`, for reading one file.
 pb::Partition make_single_file_partition(const pb::DataFile& file);
 
-// Reads a record range of a partition in order, through an ExtentReader. Not thread-safe.
+// Reads a record range of a partition in order, through an ExtentReader, and decodes compressed files. Not thread-safe.
 class PartitionReader {
  public:
   struct Options {
@@ -44,11 +45,14 @@ class PartitionReader {
   // Returns the next size() bytes of whole records, which start at data(), or an empty buffer at the end. The buffer
   // may be passed to FileWriter::append(). Holding buffers reduces read-ahead, and holding more than one may block
   // forever. If no replica is readable, throws the last one's error: BadReplicaError if it is local, otherwise
-  // UnavailableError. Also throws InvalidRecordError and CancelledError.
+  // UnavailableError. Also throws InvalidRecordError, CorruptionError for a malformed frame, and CancelledError. Do not
+  // call it again after an exception.
   Buffer read_next(const std::stop_token& stop);
 
  private:
+  // One of the two is set.
   std::unique_ptr<ExtentReader> plain_reader_;
+  std::unique_ptr<FramedPartitionReader> framed_reader_;
 };
 
 }  // namespace pipesort::storage

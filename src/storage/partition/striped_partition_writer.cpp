@@ -11,6 +11,19 @@
 #include "util/random_id.h"
 
 namespace pipesort::storage {
+namespace {
+
+std::uint64_t get_unit_bytes(const pb::ParityPlan& plan) { return plan.unit_record_count() * plan.record_size(); }
+
+// Returns the same bytes in a heap buffer that is laid out like that of a stripe with unaligned units.
+Buffer add_room_for_copy(const Buffer& bytes) {
+  Buffer buffer = allocate_heap_buffer(2 * round_up(bytes.size(), kIoAlignment));
+  buffer.resize(bytes.size());
+  std::ranges::copy(bytes.get_bytes(), buffer.data());
+  return buffer;
+}
+
+}  // namespace
 
 std::vector<StripeCandidate> get_stripe_candidates(
     const google::protobuf::RepeatedPtrField<pb::OutputCandidate>& candidates,
@@ -33,6 +46,10 @@ struct StripedPartitionWriter::Candidate {
   StripeCandidate targets;
   std::uint64_t file_id = 0;
   std::unique_ptr<FileWriter> writer;
+  // Null for a plain file.
+  std::unique_ptr<FileCompressor> compressor;
+  // Of the parity of its stripes.
+  std::uint32_t layout_index = 0;
   std::optional<std::size_t> local_disk_index;
   std::size_t stripe_count = 0;
   // Index in Partition.files, once it has a stripe.
@@ -72,15 +89,36 @@ void StripedPartitionWriter::submit(Buffer stripe, KnownCrcs block_crcs) {
   if (segments_ && segments_->add_stripe(parity_sender_->get_position_window())) start_new_files();
   Candidate& candidate = choose_candidate(stripe.size());
   candidate.writer->check_replicas();
-  // The buffer is released when both the file and the accumulators have the bytes, and not before this call ends.
-  const auto owner = verifier_.add_stripe(std::move(stripe), block_crcs);
-  if (parity_sender_) send_parity_units(candidate, owner, block_crcs);
   if (candidate.stripe_count++ == 0) {
     candidate.file_index = files_.size();
-    files_.push_back(candidate.writer.get());
+    candidate.layout_index = segments_ ? segments_->get_layout_index() : 0;
+    files_.push_back(&candidate);
   }
   partition_.add_stripe_file_indexes(candidate.file_index);
+  if (candidate.compressor) {
+    stripe = candidate.compressor->compress(std::move(stripe), block_crcs);
+    block_crcs = candidate.compressor->get_block_crcs();
+  }
+  if (stripe.size() > 0) write_stored_bytes(candidate, std::move(stripe), block_crcs);
+}
+
+void StripedPartitionWriter::write_stored_bytes(Candidate& candidate, Buffer bytes, KnownCrcs block_crcs) {
+  // The buffer is released when both the file and the accumulators have the bytes, and not before this call ends.
+  const auto owner = verifier_.add_stripe(std::move(bytes), block_crcs);
+  if (parity_sender_) send_parity_units(candidate, owner, block_crcs);
   append_to_file(*candidate.writer, owner, block_crcs);
+}
+
+void StripedPartitionWriter::start_finishing_files() {
+  while (finishing_count_ < files_.size()) {
+    Candidate& candidate = *files_[finishing_count_++];
+    if (candidate.compressor) {
+      Buffer rest = candidate.compressor->finish();
+      if (parity_sender_ && get_unit_bytes(*options_.parity) % kIoAlignment != 0) rest = add_room_for_copy(rest);
+      write_stored_bytes(candidate, std::move(rest), candidate.compressor->get_block_crcs());
+    }
+    candidate.writer->start_finish();
+  }
 }
 
 void StripedPartitionWriter::append_to_file(FileWriter& file, const std::shared_ptr<const Buffer>& stripe,
@@ -95,7 +133,7 @@ void StripedPartitionWriter::append_to_file(FileWriter& file, const std::shared_
 }
 
 void StripedPartitionWriter::start_new_files() {
-  for (FileWriter* file : files_) file->start_finish();
+  start_finishing_files();
   const MutexLock lock(mutex_);
   for (auto& candidate : std::exchange(candidates_, {})) {
     // The state of a peer's disk is not known here, and each further attempt would cost a stripe.
@@ -108,7 +146,7 @@ void StripedPartitionWriter::start_new_files() {
 
 void StripedPartitionWriter::send_parity_units(const Candidate& candidate, const std::shared_ptr<const Buffer>& stripe,
                                                KnownCrcs block_crcs) {
-  const std::uint64_t unit_bytes = parity_sender_->get_plan().unit_record_count() * options_.record_size;
+  const std::uint64_t unit_bytes = get_unit_bytes(*options_.parity);
   const std::uint64_t offset = candidate.writer->get_size();
   // The checksums in a parity file do not cover a unit's index, so no reader could detect a wrong one.
   if (offset % unit_bytes != 0) {
@@ -120,8 +158,8 @@ void StripedPartitionWriter::send_parity_units(const Candidate& candidate, const
     std::ranges::copy(stripe->get_bytes(), units.begin());
     verifier_.add_copy({.bytes = units});
   }
-  parity_sender_->send_units({candidate.file_id, candidate.targets.front().worker, segments_->get_layout_index(),
-                              segments_->count_layout_units(), segments_->get_position()},
+  parity_sender_->send_units({candidate.file_id, candidate.targets.front().worker, candidate.layout_index,
+                              candidate.compressor ? 0 : segments_->count_layout_units(), segments_->get_position()},
                              offset / unit_bytes, stripe, units, block_crcs);
 }
 
@@ -158,7 +196,7 @@ void StripedPartitionWriter::add_candidates(const std::vector<StripeCandidate>& 
 }
 
 std::unique_ptr<StripedPartitionWriter::Candidate> StripedPartitionWriter::create_candidate(
-    const StripeCandidate& targets) const {
+    const StripeCandidate& targets) {
   const DataFileInfo file{
       .dataset_id = options_.dataset_id, .file_id = generate_random_id(), .record_size = options_.record_size};
   Redundancy redundancy = targets.size() > 1 ? Redundancy::kReplicas : Redundancy::kNone;
@@ -166,6 +204,11 @@ std::unique_ptr<StripedPartitionWriter::Candidate> StripedPartitionWriter::creat
   Candidate candidate{.targets = targets,
                       .file_id = file.file_id,
                       .writer = std::make_unique<FileWriter>(context_, file, targets, redundancy)};
+  if (options_.compression_thread_count > 0) {
+    candidate.compressor = std::make_unique<FileCompressor>(
+        FileCompressor::Options{options_.record_size, options_.parity ? get_unit_bytes(*options_.parity) : kIoAlignment,
+                                &compression_threads_});
+  }
   for (const ReplicaTarget& target : targets) {
     if (context_.is_local(target.worker)) candidate.local_disk_index = target.disk_index;
     if (dropped_workers_.contains(target.worker)) candidate.writer->drop_worker(target.worker);
@@ -182,8 +225,11 @@ void StripedPartitionWriter::drop_worker(const std::string& worker) {
 }
 
 pb::Partition StripedPartitionWriter::finish(const std::stop_token& stop) {
-  for (FileWriter* file : files_) file->start_finish();
-  for (FileWriter* file : files_) *partition_.add_files() = file->finish(stop);
+  start_finishing_files();
+  for (const Candidate* candidate : files_) {
+    pb::DataFile& file = *partition_.add_files() = candidate->writer->finish(stop);
+    if (candidate->compressor) candidate->compressor->describe_file(file);
+  }
   if (parity_sender_) parity_sender_->wait_until_sent(stop);
   verifier_.verify_all_stripes();
   return std::move(partition_);

@@ -36,6 +36,9 @@ class StripedPartitionWriter {
     std::uint64_t stripe_record_count = 0;
     // If set, each stripe is also sent to the parity accumulators of this plan, whose members need names and addresses.
     std::optional<pb::ParityPlan> parity;
+    // Unless zero, the files are compressed, by this many threads. With parity, each open file then keeps up to a unit
+    // on the heap.
+    std::size_t compression_thread_count = 0;
   };
 
   // The buffers of `pool` need get_stripe_buffer_bytes(), whose error it throws. The caller may grow the pool at any
@@ -71,8 +74,10 @@ class StripedPartitionWriter {
  private:
   struct Candidate;
 
-  std::unique_ptr<Candidate> create_candidate(const StripeCandidate& targets) const REQUIRES(mutex_);
+  std::unique_ptr<Candidate> create_candidate(const StripeCandidate& targets) REQUIRES(mutex_);
   Candidate& choose_candidate(std::size_t stripe_size);
+  void write_stored_bytes(Candidate& candidate, Buffer bytes, KnownCrcs block_crcs);
+  void start_finishing_files();
   void send_parity_units(const Candidate& candidate, const std::shared_ptr<const Buffer>& stripe, KnownCrcs block_crcs);
   void append_to_file(FileWriter& file, const std::shared_ptr<const Buffer>& stripe, KnownCrcs block_crcs);
 
@@ -81,6 +86,7 @@ class StripedPartitionWriter {
   const std::size_t buffer_bytes_;
   const std::shared_ptr<BufferPool> pool_;
   StripeVerifier verifier_;
+  CompressionThreads compression_threads_{options_.compression_thread_count};
   Mutex mutex_;
   std::vector<std::unique_ptr<Candidate>> candidates_ GUARDED_BY(mutex_);
   // Those of earlier segments.
@@ -92,7 +98,9 @@ class StripedPartitionWriter {
   std::optional<ParitySender> parity_sender_;
   std::optional<SegmentSchedule> segments_;
   // The candidates that have stripes, in the order of Partition.files.
-  std::vector<FileWriter*> files_;
+  std::vector<Candidate*> files_;
+  // The first of them, which get no further bytes.
+  std::size_t finishing_count_ = 0;
   pb::Partition partition_;
 };
 

@@ -44,11 +44,19 @@ Buffer InputFetcher::fetch_chunk(const Chunk& chunk, Buffer buffer, const Option
                                  const std::stop_token& stop) {
   buffer.resize(input_.get_size(chunk));
   const auto records = std::make_shared<const Buffer>(std::move(buffer));
-  try {
+  const auto fetch_bytes = [&](std::uint64_t offset, const SharedBuffer& bytes) {
     if (input_.is_fetched_from_parity(chunk.file_index)) {
-      rebuild_on_peers(chunk, records, options, stop);
+      rebuild_on_peers(chunk.file_index, offset, bytes, options, stop);
     } else {
-      read_any_replica(chunk, records, options, stop);
+      read_any_replica(chunk.file_index, offset, bytes, options, stop);
+    }
+  };
+  const storage::DataFileInfo file = input_.get_file_info(chunk.file_index);
+  try {
+    if (file.is_compressed()) {
+      frames_.fetch_records(file, chunk.first_record, records->get_bytes(), fetch_bytes);
+    } else {
+      fetch_bytes(chunk.first_record * file.record_size, records);
     }
   } catch (const GiveUp&) {
     throw UnavailableError("the other sources of file {} are too slow",
@@ -57,9 +65,9 @@ Buffer InputFetcher::fetch_chunk(const Chunk& chunk, Buffer buffer, const Option
   return storage::slice_buffer(records, records->get_bytes());
 }
 
-void InputFetcher::read_any_replica(const Chunk& chunk, const SharedBuffer& records, const Options& options,
-                                    const std::stop_token& stop) {
-  const auto& messages = input_.get_file(chunk.file_index).other_replicas();
+void InputFetcher::read_any_replica(std::size_t file_index, std::uint64_t offset, const SharedBuffer& bytes,
+                                    const Options& options, const std::stop_token& stop) {
+  const auto& messages = input_.get_file(file_index).other_replicas();
   std::vector<const pb::Replica*> replicas(messages.pointer_begin(), messages.pointer_end());
   std::rotate(replicas.begin(), replicas.begin() + static_cast<std::ptrdiff_t>(request_count_++ % replicas.size()),
               replicas.end());
@@ -68,7 +76,7 @@ void InputFetcher::read_any_replica(const Chunk& chunk, const SharedBuffer& reco
   });
   for (const pb::Replica* replica : replicas) {
     try {
-      return read_replica(chunk, *replica, records, options, stop);
+      return read_replica(file_index, offset, *replica, bytes, options, stop);
     } catch (const UnavailableError&) {
       if (replica == replicas.back()) throw;
     }
@@ -76,20 +84,19 @@ void InputFetcher::read_any_replica(const Chunk& chunk, const SharedBuffer& reco
 }
 
 // Waits for all pieces even after a failure, because the next attempt uses the same memory.
-void InputFetcher::read_replica(const Chunk& chunk, const pb::Replica& replica, const SharedBuffer& records,
-                                const Options& options, const std::stop_token& stop) const {
-  const storage::DataFileInfo file = input_.get_file_info(chunk.file_index);
-  const std::uint64_t max_count = storage::kMaxTransferSize / file.record_size;
-  const std::uint64_t piece_count = divide_rounding_up(chunk.record_count, max_count);
+void InputFetcher::read_replica(std::size_t file_index, std::uint64_t offset, const pb::Replica& replica,
+                                const SharedBuffer& bytes, const Options& options, const std::stop_token& stop) const {
+  const storage::DataFileInfo file = input_.get_file_info(file_index);
+  // An imported file is read in whole records.
+  const std::size_t max_size = round_down(storage::kMaxTransferSize, file.record_size);
+  const std::size_t piece_size =
+      round_up(divide_rounding_up(bytes->size(), divide_rounding_up(bytes->size(), max_size)), file.record_size);
   std::deque<storage::PieceRead> reads;
-  for (std::uint64_t index = 0; index < piece_count; ++index) {
-    const std::uint64_t first = chunk.record_count * index / piece_count;
-    const std::uint64_t count = chunk.record_count * (index + 1) / piece_count - first;
-    pb::ReadFileRequest request = storage::make_read_request(file, replica, chunk.first_record + first, count);
+  for (std::size_t start = 0; start < bytes->size(); start += piece_size) {
+    const MutableBytes piece = bytes->get_bytes().subspan(start, std::min(piece_size, bytes->size() - start));
+    pb::ReadFileRequest request = storage::make_read_request(file, replica, {offset + start, piece.size()});
     request.set_is_urgent(true);
-    const MutableBytes bytes = records->get_bytes().subspan(first * file.record_size, count * file.record_size);
-    reads.emplace_back(context_, *member_addresses_.at(replica.worker()), request,
-                       storage::slice_buffer(records, bytes));
+    reads.emplace_back(context_, *member_addresses_.at(replica.worker()), request, storage::slice_buffer(bytes, piece));
   }
   std::exception_ptr error;
   for (storage::PieceRead& read : reads) {
@@ -102,20 +109,20 @@ void InputFetcher::read_replica(const Chunk& chunk, const pb::Replica& replica, 
   if (error) std::rethrow_exception(error);
 }
 
-void InputFetcher::rebuild_on_peers(const Chunk& chunk, const SharedBuffer& records, const Options& options,
-                                    const std::stop_token& stop) {
+void InputFetcher::rebuild_on_peers(std::size_t file_index, std::uint64_t offset, const SharedBuffer& bytes,
+                                    const Options& options, const std::stop_token& stop) {
   std::vector<pb::RebuildRequest> requests;
   std::deque<storage::PieceRead> reads;
   const auto get_destination = [&](const pb::RebuildRequest& request) {
-    return records->get_bytes().subspan(request.offset() - requests.front().offset(), request.size());
+    return bytes->get_bytes().subspan(request.offset() - offset, request.size());
   };
-  for (const InputPiece& piece : rebuilder_->list_pieces(chunk)) {
-    const pb::RebuildRequest& request = requests.emplace_back(make_rebuild_request(chunk.file_index, piece));
+  for (const storage::StoredRange& piece : rebuilder_->list_pieces(file_index, {offset, bytes->size()})) {
+    const pb::RebuildRequest& request = requests.emplace_back(make_rebuild_request(file_index, piece));
     reads.emplace_back(context_,
                        net::RpcRequest{.address = choose_rebuilder_address(request, options.slow_disks),
                                        .method_id = kRebuildMethodId,
                                        .body = request.SerializeAsString(),
-                                       .response_buffer = storage::slice_buffer(records, get_destination(request))},
+                                       .response_buffer = storage::slice_buffer(bytes, get_destination(request))},
                        piece.size);
   }
   for (std::size_t index = 0; index < requests.size(); ++index) {
@@ -129,7 +136,7 @@ void InputFetcher::rebuild_on_peers(const Chunk& chunk, const SharedBuffer& reco
   }
 }
 
-pb::RebuildRequest InputFetcher::make_rebuild_request(std::size_t file_index, const InputPiece& piece) const {
+pb::RebuildRequest InputFetcher::make_rebuild_request(std::size_t file_index, const storage::StoredRange& piece) const {
   const pb::InputFile& file = input_.get_file(file_index);
   MutexLock lock(mutex_);
   const std::shared_ptr<const ParityGroups> groups = parity_groups_;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 
+#include "storage/frame_fetcher.h"
 #include "storage/piece_read.h"
 #include "worker/round/input_rebuilder.h"
 
@@ -37,13 +38,14 @@ class InputFetcher {
   };
   using SharedBuffer = std::shared_ptr<const Buffer>;
 
-  void read_any_replica(const Chunk& chunk, const SharedBuffer& records, const Options& options,
+  // These fill `bytes` with the stored bytes of a file from `offset` on.
+  void read_any_replica(std::size_t file_index, std::uint64_t offset, const SharedBuffer& bytes, const Options& options,
                         const std::stop_token& stop);
-  void read_replica(const Chunk& chunk, const pb::Replica& replica, const SharedBuffer& records, const Options& options,
-                    const std::stop_token& stop) const;
-  void rebuild_on_peers(const Chunk& chunk, const SharedBuffer& records, const Options& options,
+  void read_replica(std::size_t file_index, std::uint64_t offset, const pb::Replica& replica, const SharedBuffer& bytes,
+                    const Options& options, const std::stop_token& stop) const;
+  void rebuild_on_peers(std::size_t file_index, std::uint64_t offset, const SharedBuffer& bytes, const Options& options,
                         const std::stop_token& stop);
-  pb::RebuildRequest make_rebuild_request(std::size_t file_index, const InputPiece& piece) const;
+  pb::RebuildRequest make_rebuild_request(std::size_t file_index, const storage::StoredRange& piece) const;
   const std::string& choose_rebuilder_address(const pb::RebuildRequest& request, const storage::SlowDisks& slow_disks);
 
   const storage::StorageContext context_;
@@ -51,6 +53,7 @@ class InputFetcher {
   const InputRebuilder* const rebuilder_;
   // Of the round's members, by name.
   std::map<std::string_view, const std::string*> member_addresses_;
+  storage::FrameFetcher frames_;
   // Rotates the requests over the sources.
   std::atomic<std::size_t> request_count_ = 0;
   mutable Mutex mutex_;

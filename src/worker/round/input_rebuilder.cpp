@@ -67,16 +67,15 @@ Buffer InputRebuilder::rebuild_requested_piece(const pb::RebuildRequest& request
   return rebuild_piece(sources, {file, request.offset(), request.size()}, stop);
 }
 
-std::vector<InputPiece> InputRebuilder::list_pieces(const Chunk& chunk) const {
+std::vector<storage::StoredRange> InputRebuilder::list_pieces(std::size_t file_index,
+                                                              storage::StoredRange range) const {
   const std::size_t record_size = input_.get_spec().record_size();
-  const std::uint64_t unit_record_count = input_.get_dataset(chunk.file_index).unit_record_count();
+  const std::uint64_t unit_record_count = input_.get_dataset(file_index).unit_record_count();
   const std::uint64_t unit_bytes = unit_record_count * record_size;
   const std::size_t piece_bytes = choose_piece_bytes(unit_record_count, record_size, max_piece_bytes_);
-  const std::uint64_t start =
-      (input_.get_file(chunk.file_index).first_rebuilt_record() + chunk.first_record) * record_size;
-  const std::uint64_t end = start + input_.get_size(chunk);
-  std::vector<InputPiece> pieces;
-  for (std::uint64_t offset = start; offset < end; offset += pieces.back().size) {
+  const std::uint64_t end = range.offset + range.size;
+  std::vector<storage::StoredRange> pieces;
+  for (std::uint64_t offset = range.offset; offset < end; offset += pieces.back().size) {
     const std::uint64_t unit_offset = offset % unit_bytes;
     pieces.push_back(
         {offset, std::min({end - offset, unit_bytes - unit_offset, piece_bytes - unit_offset % piece_bytes})});
@@ -90,10 +89,18 @@ void InputRebuilder::rebuild_chunk(const Chunk& chunk, const storage::SlowDisks&
   const std::shared_ptr<storage::ParitySources> sources = find_sources(share);
   sources->set_slow_disks(slow_disks);
   const pb::DataFile* file = sources->get_index().find_file(share.file_id());
-  for (const InputPiece& piece : list_pieces(chunk)) {
-    std::ranges::copy(rebuild_piece(*sources, {file, piece.offset, piece.size}, stop).get_bytes(), records.begin());
-    records = records.subspan(piece.size);
-  }
+  const auto rebuild_bytes = [&](std::uint64_t offset, MutableBytes bytes) {
+    for (const storage::StoredRange& piece : list_pieces(chunk.file_index, {offset, bytes.size()})) {
+      std::ranges::copy(rebuild_piece(*sources, {file, piece.offset, piece.size}, stop).get_bytes(),
+                        &bytes[piece.offset - offset]);
+    }
+  };
+  const storage::DataFileInfo info = storage::make_file_info(input_.get_dataset(chunk.file_index).dataset_id(),
+                                                             file->id(), input_.get_spec().record_size(), *file);
+  const std::uint64_t first_record = share.first_rebuilt_record() + chunk.first_record;
+  if (!info.is_compressed()) return rebuild_bytes(first_record * info.record_size, records);
+  frames_.fetch_records(info, first_record, records,
+                        [&](std::uint64_t offset, const auto& bytes) { rebuild_bytes(offset, bytes->get_bytes()); });
 }
 
 Buffer InputRebuilder::rebuild_piece(storage::ParitySources& sources, const storage::FileRange& piece,

@@ -5,17 +5,12 @@
 #include <memory>
 
 #include "plan/pipeline_settings.h"
+#include "storage/frame_fetcher.h"
 #include "storage/parity/sources.h"
 #include "util/concurrency/buffer_pool.h"
 #include "worker/round/input_layout.h"
 
 namespace pipesort::worker {
-
-// Bytes of a data file that lie in one unit.
-struct InputPiece {
-  std::uint64_t offset = 0;
-  std::size_t size = 0;
-};
 
 // Rebuilds input from parity: this member's shares of the files that no member can scan, and the pieces that other
 // members request. Thread-safe.
@@ -36,8 +31,8 @@ class InputRebuilder {
   Buffer rebuild_requested_piece(const pb::RebuildRequest& request, const storage::SlowDisks& slow_disks,
                                  const std::stop_token& stop) const;
 
-  // Divides a chunk of a dataset with parity into pieces that fit the buffers.
-  std::vector<InputPiece> list_pieces(const Chunk& chunk) const;
+  // Divides bytes of an input file with parity into pieces that each lie in one unit, and fit the buffers.
+  std::vector<storage::StoredRange> list_pieces(std::size_t file_index, storage::StoredRange range) const;
 
  private:
   std::shared_ptr<storage::ParitySources> find_sources(const pb::InputFile& share) const;
@@ -54,6 +49,7 @@ class InputRebuilder {
   // Separate pools, so that a piece that has its output never waits for one that has none.
   const std::shared_ptr<BufferPool> output_pool_;
   const std::shared_ptr<BufferPool> column_pool_;
+  mutable storage::FrameFetcher frames_;
   // By input index.
   std::map<std::uint32_t, std::shared_ptr<storage::ParitySources>> sources_;
 };

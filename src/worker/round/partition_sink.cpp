@@ -4,19 +4,43 @@
 #include "storage/files/manifest_layout.h"
 
 namespace pipesort::worker {
+namespace {
+
+// A thread compresses about half as fast as it sorts.
+std::size_t count_compression_threads(const Round& round) {
+  if (!round.spec.compresses_output()) return 0;
+  return std::max<std::size_t>(
+      1, std::min<std::size_t>(2 * round.settings.sort_thread_count, round.context.hardware.thread_count()));
+}
+
+// Returns the stripe buffers whose memory goes to half a parity unit for each open file. A compressed stripe that
+// completes no unit releases its buffer at once, so the others suffice.
+std::size_t count_withheld_buffers(const Round& round) {
+  if (!round.spec.compresses_output() || !round.stripes.sends_parity_units) return 0;
+  const storage::StripeMemory& memory = round.stripes.memory;
+  const std::size_t unit_bytes = round.spec.output_candidates().size() * round.shape.parity_unit_bytes / 2;
+  return std::min(divide_rounding_up(unit_bytes, memory.buffer_bytes), memory.buffer_count / 3);
+}
+
+}  // namespace
 
 PartitionSink::PartitionSink(Round& round, std::uint64_t expected_record_count,
                              std::atomic<std::uint64_t>& output_record_count, const std::stop_token& stop)
     : round_(round),
       output_record_count_(output_record_count),
       declared_writes_(round.context.disks->declare_writes(expected_record_count * round.spec.record_size())),
+      withheld_memory_(count_withheld_buffers(round) == 0
+                           ? Buffer()
+                           : round.context.storage.arena->withhold(
+                                 count_withheld_buffers(round) * round.stripes.memory.buffer_bytes, stop)),
       writer_(round.context.storage,
               {.dataset_id = round.spec.output_dataset_id(),
                .record_size = round.spec.record_size(),
                .stripe_record_count = round.stripes.stripe_record_count,
-               .parity = round.stripes.sends_parity_units ? std::optional(round.spec.parity()) : std::nullopt},
+               .parity = round.stripes.sends_parity_units ? std::optional(round.spec.parity()) : std::nullopt,
+               .compression_thread_count = count_compression_threads(round)},
               std::make_shared<BufferPool>(round.context.storage.arena, round.stripes.memory.buffer_bytes,
-                                           round.stripes.memory.buffer_count, stop),
+                                           round.stripes.memory.buffer_count - count_withheld_buffers(round), stop),
               storage::get_stripe_candidates(round.spec.output_candidates(), round.spec.members())),
       index_writer_(round.context.storage,
                     {.dataset_id = round.spec.output_dataset_id(),

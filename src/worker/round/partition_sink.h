@@ -36,6 +36,8 @@ class PartitionSink final : public sort::OutputSink {
   Round& round_;
   std::atomic<std::uint64_t>& output_record_count_;
   io::DeclaredBytes declared_writes_;
+  // Stands for the incomplete parity units of compressed files, which are on the heap.
+  const Buffer withheld_memory_;
   storage::StripedPartitionWriter writer_;
   storage::KeyIndexWriter index_writer_;
   // By range. The last entry is that of the open one.

@@ -22,9 +22,11 @@ void generate_files(TaskRun& run, const record::RecordGenerator& generator, cons
       storage::choose_aligned_record_count(record_size, std::min(memory_bytes / kGenerateBufferCount, kMaxBufferSize));
   const auto pool = std::make_shared<BufferPool>(run.get_context().storage.arena, buffer_record_count * record_size,
                                                  kGenerateBufferCount, stop);
+  const bool compresses = run.get_spec().generate().compresses();
   ReplicaWriteQueue writes(run, stop);
   for (const pb::GenerateTask::File* file : files) {
     const auto produce = [&](storage::FileWriter& writer, pb::FileResult& result) {
+      if (compresses) writer.enable_compression();
       record::Tally tally;
       while (tally.record_count < file->record_count()) {
         Buffer buffer = pool->acquire(stop);
@@ -36,8 +38,8 @@ void generate_files(TaskRun& run, const record::RecordGenerator& generator, cons
       }
       *result.mutable_tally() = tally.to_message();
     };
-    writes.write_file(run.get_file_info(file->file_id(), file->record_count()), /*worker=*/"", file->disk_index(),
-                      produce);
+    writes.write_file(run.get_file_info(file->file_id(), compresses ? 0 : file->record_count()), /*worker=*/"",
+                      file->disk_index(), produce);
   }
   writes.finish();
 }

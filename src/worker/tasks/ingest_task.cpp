@@ -40,6 +40,8 @@ using IngestQueues = std::map<std::uint32_t, IngestQueue>;
 struct ParityOutput {
   ParityOutput(const storage::StorageContext& context, const pb::IngestTask& task)
       : sender(context, task.parity()), layout_unit_counts(task.parity().layout_count()) {
+    // The units of compressed files are not known in advance.
+    if (task.compresses()) return;
     for (const pb::IngestTask::File& file : task.files()) {
       layout_unit_counts.at(file.layout_index()) +=
           divide_rounding_up(storage::count_records(file.source()), task.parity().unit_record_count());
@@ -100,6 +102,14 @@ class DiskIngest {
         file.source(), run_.get_spec().worker_addresses(), stop_);
     const std::uint64_t file_bytes = queue.offsets[index + 1] - queue.offsets[index];
     std::unique_ptr<storage::FileWriter> writer;
+    std::optional<storage::FileCompressor> compressor;
+    if (task_.compresses())
+      compressor.emplace(storage::FileCompressor::Options{record_size_, parity_ != nullptr ? unit_bytes_ : 1});
+    const auto write_bytes = [&](Buffer bytes) {
+      if (bytes.size() == 0) return;
+      writer->append(parity_ != nullptr ? send_units(file, result, writer->get_size(), std::move(bytes))
+                                        : std::move(bytes));
+    };
     record::Tally tally;
     Buffer input;
     Bytes unread;
@@ -123,7 +133,11 @@ class DiskIngest {
       update_fallback_need();
       // Only after the first read, which reveals whether a disk that was idle is slow.
       if (!writer) writer = create_writer(queue, file, result);
-      writer->append(parity_ != nullptr ? send_units(file, result, offset, std::move(output)) : std::move(output));
+      write_bytes(compressor ? compressor->compress(std::move(output)) : std::move(output));
+    }
+    if (compressor) {
+      write_bytes(compressor->finish());
+      *result.mutable_frames() = compressor->get_frame_layout();
     }
     *result.mutable_tally() = tally.to_message();
     return writer;
@@ -131,7 +145,8 @@ class DiskIngest {
 
   std::unique_ptr<storage::FileWriter> create_writer(const IngestQueue& queue, const pb::IngestTask::File& file,
                                                      pb::FileResult& result) const {
-    const storage::DataFileInfo info = run_.get_file_info(file.file_id(), storage::count_records(file.source()));
+    const storage::DataFileInfo info =
+        run_.get_file_info(file.file_id(), task_.compresses() ? 0 : storage::count_records(file.source()));
     if (!queue.needs_fallback || !file.has_fallback_target())
       return writes_.create_writer(info, /*worker=*/"", file.disk_index());
     const pb::Replica& target = *result.mutable_fallback_target() = file.fallback_target();
@@ -174,11 +189,16 @@ class DiskIngest {
              holder == run_.get_context().name ? parity_->layout_unit_counts[file.layout_index()] : 0},
         offset / unit_bytes_, owner, owner->get_bytes());
     // FileWriter moves unaligned bytes within their buffer, so it needs its own.
-    const bool is_aligned = offset % kIoAlignment == 0;
+    if (offset % kIoAlignment == 0) {
+      Buffer bytes = storage::slice_buffer(owner, {owner->data(), owner->capacity()});
+      bytes.resize(owner->size());
+      return bytes;
+    }
+    // The end of a compressed file has its index, which may be of any size.
     Buffer bytes =
-        is_aligned ? storage::slice_buffer(owner, {owner->data(), owner->capacity()}) : pool_->acquire(stop_);
+        owner->size() <= buffer_bytes_ ? pool_->acquire(stop_) : storage::allocate_heap_buffer(owner->size());
     bytes.resize(owner->size());
-    if (!is_aligned) std::ranges::copy(owner->get_bytes(), bytes.data());
+    std::ranges::copy(owner->get_bytes(), bytes.data());
     return bytes;
   }
 

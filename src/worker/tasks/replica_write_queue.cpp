@@ -56,9 +56,13 @@ void ReplicaWriteQueue::finish_oldest_file() {
   const SyncingFile entry = std::move(syncing_files_.front());
   syncing_files_.pop_front();
   try {
-    entry.writer->finish(stop_);
+    const pb::DataFile file = entry.writer->finish(stop_);
     pb::DatasetTaskResult result;
-    *result.add_files() = entry.result;
+    pb::FileResult& file_result = *result.add_files() = entry.result;
+    if (const storage::FileCompressor* compressor = entry.writer->get_compressor()) {
+      *file_result.mutable_frames() = file.frames();
+      file_result.set_stored_crc(compressor->get_stored_crc());
+    }
     run_.add_result(result);
   } catch (const Error& error) {
     throw_if_cancelled(stop_);

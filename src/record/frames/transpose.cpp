@@ -1,10 +1,10 @@
-#include "sort/runs/transpose.h"
+#include "record/frames/transpose.h"
 
 #include <algorithm>
 #include <array>
 #include <cstring>
 
-namespace pipesort::sort {
+namespace pipesort::record {
 namespace {
 
 constexpr std::size_t kTileSize = 16;
@@ -61,4 +61,4 @@ void transpose_bytes(const std::byte* source, std::size_t source_stride, std::by
   }
 }
 
-}  // namespace pipesort::sort
+}  // namespace pipesort::record

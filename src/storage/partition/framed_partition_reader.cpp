@@ -1,0 +1,124 @@
+#include "storage/partition/framed_partition_reader.h"
+
+#include <algorithm>
+
+namespace pipesort::storage {
+namespace {
+
+// The caller may hold one while the next is filled.
+constexpr std::size_t kOutputBufferCount = 2;
+constexpr std::size_t kMemoryBytesPerOutputByte = 8;
+constexpr std::size_t kMaxOutputBytes = kMiB;
+
+}  // namespace
+
+FramedPartitionReader::FramedPartitionReader(const StorageContext& context, PartitionReader::Options options,
+                                             const pb::Partition& partition, const std::vector<Extent>& extents,
+                                             const WorkerAddresses& addresses, const std::stop_token& stop,
+                                             std::uint64_t window_bytes)
+    : window_record_count_(divide_rounding_up(window_bytes, options.record_size)),
+      unread_extents_(extents.begin(), extents.end()),
+      decoder_(options.record_size) {
+  ExtentReader::Plan plan;
+  std::uint64_t record_bytes = 0;
+  std::size_t max_frame_size = 0;
+  for (const Extent& extent : extents) {
+    const pb::DataFile& file = partition.files(static_cast<int>(extent.file_index));
+    const record::FramedFileShape& shape = shapes_[extent.file_index] =
+        make_file_info(options.dataset_id, file.id(), options.record_size, file).get_framed_shape();
+    const std::size_t frame_size = shape.frame_record_count * shape.record_size;
+    max_frame_size = std::max(max_frame_size, frame_size);
+    record_bytes += extent.record_count * shape.record_size;
+    plan.further_bytes += extent.record_count * shape.record_size + 2 * frame_size +
+                          record::locate_index_slice(shape, extent.first_record, extent.record_count).size;
+  }
+  const std::size_t output_bytes =
+      std::min(record_bytes,
+               std::max(max_frame_size, std::min(options.memory_bytes / kMemoryBytesPerOutputByte, kMaxOutputBytes)));
+  output_pool_ = std::make_shared<BufferPool>(context.arena, output_bytes, kOutputBufferCount, stop);
+  // Small pieces would cost each frame several requests.
+  options.memory_bytes =
+      std::max(options.memory_bytes / 2, subtract_saturating(options.memory_bytes, kOutputBufferCount * output_bytes));
+  plan.extents = choose_window();
+  reader_.emplace(context, options, partition, plan, addresses, stop);
+}
+
+std::vector<StoredExtent> FramedPartitionReader::choose_window() {
+  window_.clear();
+  // The extents of one file are consecutive in it.
+  std::map<std::uint32_t, Extent> file_ranges;
+  for (std::uint64_t remaining_count = window_record_count_; remaining_count > 0 && !unread_extents_.empty();) {
+    Extent& extent = unread_extents_.front();
+    const std::uint64_t count = std::min(extent.record_count, remaining_count);
+    window_.push_back({extent.file_index, extent.first_record, count});
+    file_ranges.try_emplace(extent.file_index, Extent{extent.file_index, extent.first_record})
+        .first->second.record_count += count;
+    remaining_count -= count;
+    extent.first_record += count;
+    extent.record_count -= count;
+    if (extent.record_count == 0) unread_extents_.pop_front();
+  }
+  index_slices_.clear();
+  std::vector<StoredExtent> stored_extents;
+  for (const auto& [file_index, range] : file_ranges) {
+    const record::IndexSlice& slice = index_slices_[file_index] =
+        record::locate_index_slice(shapes_.at(file_index), range.first_record, range.record_count);
+    stored_extents.push_back({file_index, slice.offset, slice.size});
+  }
+  return stored_extents;
+}
+
+void FramedPartitionReader::start_window(const std::stop_token& stop) {
+  std::map<std::uint32_t, record::FrameIndex> indexes;
+  for (const auto& [file_index, slice] : index_slices_) {
+    std::vector<std::byte> entries;
+    while (entries.size() < slice.size) {
+      fill_input(stop);
+      entries.insert(entries.end(), input_.begin(), input_.end());
+      input_ = {};
+    }
+    indexes.try_emplace(file_index, shapes_.at(file_index), slice.first_frame_index, entries);
+  }
+  // The reader gets the slices of the next window first, and so has its frames to request before these end.
+  const std::vector<Extent> window = std::move(window_);
+  std::vector<StoredExtent> stored_extents = choose_window();
+  preceding_bytes_ = std::exchange(following_bytes_, 0);
+  for (const Extent& extent : window) {
+    const record::FrameRange range =
+        indexes.at(extent.file_index).locate_records(extent.first_record, extent.record_count);
+    decoder_.add_frames(range.frames);
+    stored_extents.push_back({extent.file_index, range.offset, range.size});
+    following_bytes_ += range.size;
+  }
+  reader_->add_extents(stored_extents);
+}
+
+void FramedPartitionReader::fill_input(const std::stop_token& stop) {
+  if (!input_.empty()) return;
+  input_buffer_ = {};
+  input_buffer_ = reader_->read_next(stop);
+  input_ = input_buffer_.get_bytes();
+}
+
+Buffer FramedPartitionReader::read_next(const std::stop_token& stop) {
+  if (window_.empty() && decoder_.get_next_size() == 0) return {};
+  Buffer output = output_pool_->acquire(stop);
+  std::size_t size = 0;
+  while (true) {
+    if (!window_.empty() && preceding_bytes_ == 0) {
+      start_window(stop);
+      continue;
+    }
+    if (decoder_.get_next_size() == 0 || size + decoder_.get_next_size() > output.capacity()) break;
+    fill_input(stop);
+    const std::size_t input_size = input_.size();
+    const Bytes records = decoder_.decode_next(input_);
+    preceding_bytes_ = subtract_saturating(preceding_bytes_, input_size - input_.size());
+    std::ranges::copy(records, output.data() + size);
+    size += records.size();
+  }
+  output.resize(size);
+  return output;
+}
+
+}  // namespace pipesort::storage
