@@ -9,8 +9,8 @@
 
 #include "plan/memory_reserve.h"
 #include "record/key_values.h"
-#include "util/concurrency/thread_limit.h"
 #include "util/concurrency/mutex.h"
+#include "util/concurrency/thread_limit.h"
 #include "util/concurrency/work_class.h"
 #include "util/logging.h"
 #include "util/random_id.h"
@@ -34,8 +34,7 @@ pb::TaskFailure::Cause get_cause(const Error& error) {
 // The process cannot get another thread or more memory, which says nothing about the other workers.
 bool is_resource_exhaustion(const std::exception& error) {
   return dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
-         dynamic_cast<const MappingError*>(&error) != nullptr ||
-         is_thread_limit_error(error);
+         dynamic_cast<const MappingError*>(&error) != nullptr || is_thread_limit_error(error);
 }
 
 pb::TaskFailure describe_failure(const std::exception_ptr& exception, bool is_in_reserve) {
