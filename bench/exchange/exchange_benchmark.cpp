@@ -25,16 +25,24 @@ namespace pipesort::exchange {
 namespace {
 
 constexpr std::size_t kMaxMemberCount = 1024;
+// A source that waits for a free page continues to read for this long.
+constexpr double kReadAheadSeconds = 0.1;
 
 struct Settings {
   std::uint32_t member_count = 8;
-  std::size_t bytes_per_sender = 1'000'000'000;
+  // Each list has a value for each member, or is shorter, and its last value applies to the remaining members.
+  std::vector<std::size_t> bytes_per_sender = {1'000'000'000};
+  // The rate at which a sender fills pages while it has free ones. Zero means no limit.
+  std::vector<double> source_rates = {0};
+  std::vector<std::string> namespaces = {""};
+  std::vector<std::string> hosts = {"127.0.0.1"};
+  // Member i is in rack i mod rack_count.
+  std::uint32_t rack_count = 1;
+  // Unless zero, a sender sends to one member of each rack, and changes those receivers after this many bytes.
+  std::size_t slice_bytes = 0;
   std::size_t send_page_count = 64;
   // All other members send to member 0.
   bool is_incast = false;
-  // Member 0 runs in the first network namespace and listens on the first host, and the others use the second.
-  std::vector<std::string> namespaces;
-  std::vector<std::string> hosts = {"127.0.0.1", "127.0.0.1"};
   // The members run as this user once they are in their namespaces.
   uid_t user_id = getuid();
   net::TransportOptions transport;
@@ -45,6 +53,8 @@ struct MemberResult {
   std::uint16_t port = 0;
   double connect_seconds = 0;
   double transfer_seconds = 0;
+  // Until all pages of this member have arrived.
+  double delivery_seconds = 0;
   double cpu_seconds = 0;
   // Growth of the resident set from connecting to all peers.
   double connection_bytes = 0;
@@ -61,6 +71,11 @@ struct SharedMemory {
   pthread_barrier_t barrier;
   std::array<MemberResult, kMaxMemberCount> results;
 };
+
+template <typename Value>
+const Value& get_member_value(const std::vector<Value>& values, std::size_t member_index) {
+  return values[std::min(member_index, values.size() - 1)];
+}
 
 rusage get_resource_usage() {
   rusage usage{};
@@ -84,7 +99,8 @@ class Member {
   void run() {
     enter_namespace();
     if (setuid(settings_.user_id) != 0) throw IoError("setuid user_id={}: {}", settings_.user_id, describe_errno());
-    settings_.transport.listen_address = net::Address{.host = settings_.hosts[index_ != 0]};
+    settings_.transport.listen_address = net::Address{.host = get_member_value(settings_.hosts, index_)};
+    if (settings_.rack_count > 1) settings_.transport.rack = fmt::format("rack-{}", index_ % settings_.rack_count);
     net::Transport transport(settings_.transport);
     result_.port = transport.get_listen_address().port;
     wait_for_members();
@@ -97,8 +113,8 @@ class Member {
 
     const double cpu_seconds_before = get_cpu_seconds();
     const bool is_sender = !settings_.is_incast || index_ != 0;
-    result_.transfer_seconds =
-        run_round(transport, is_sender ? settings_.bytes_per_sender / settings_.exchange.page_size : 0);
+    const std::size_t bytes = is_sender ? get_member_value(settings_.bytes_per_sender, index_) : 0;
+    result_.transfer_seconds = run_round(transport, bytes / settings_.exchange.page_size);
     result_.cpu_seconds = get_cpu_seconds() - cpu_seconds_before;
     result_.peak_rss_bytes = static_cast<double>(get_resource_usage().ru_maxrss) * kKiB;
   }
@@ -107,8 +123,9 @@ class Member {
   void wait_for_members() { pthread_barrier_wait(&shared_.barrier); }
 
   void enter_namespace() const {
-    if (settings_.namespaces.empty()) return;
-    const std::string path = "/run/netns/" + settings_.namespaces[index_ != 0];
+    const std::string& name = get_member_value(settings_.namespaces, index_);
+    if (name.empty()) return;
+    const std::string path = "/run/netns/" + name;
     const FileDescriptor descriptor(open(path.c_str(), O_RDONLY));
     if (!descriptor || setns(descriptor.get(), CLONE_NEWNET) != 0) throw IoError("{}: {}", path, describe_errno());
   }
@@ -118,7 +135,7 @@ class Member {
     for (std::uint32_t index = 0; index < settings_.member_count; ++index) {
       if (settings_.is_incast && index_ != 0 && index != 0 && index != index_) continue;
       if (index == index_) settings_.exchange.member_index = settings_.exchange.members.size();
-      const net::Address address{.host = settings_.hosts[index != 0], .port = shared_.results[index].port};
+      const net::Address address{.host = get_member_value(settings_.hosts, index), .port = shared_.results[index].port};
       settings_.exchange.members.push_back({.address = net::format_address(address), .incarnation = index + 1});
     }
   }
@@ -143,6 +160,7 @@ class Member {
     threads.spawn("receive", [&](const std::stop_token& stop) { received_tag_sum = receive_pages(exchange, stop); });
     const std::uint64_t sent_tag_sum = send_pages(exchange, page_count);
     exchange.wait_until_delivered({});
+    result_.delivery_seconds = stopwatch.get_seconds();
     threads.join();
     result_.tag_balance = sent_tag_sum - received_tag_sum;
     wait_for_members();
@@ -151,20 +169,37 @@ class Member {
 
   // Each page starts with a random tag. Returns their sum.
   std::uint64_t send_pages(Exchange& exchange, std::size_t page_count) const {
-    const auto pool = std::make_shared<BufferPool>(arena_, settings_.exchange.page_size, settings_.send_page_count);
+    const std::size_t page_size = settings_.exchange.page_size;
+    const std::shared_ptr<BufferPool> pool = exchange.create_send_pool(settings_.send_page_count);
+    const double source_rate = get_member_value(settings_.source_rates, index_);
+    const Stopwatch stopwatch;
+    double ready_seconds = 0;
     std::mt19937_64 random(generate_random_id());
     std::uint64_t tag_sum = 0;
     for (std::size_t page_index = 0; page_index < page_count; ++page_index) {
+      if (source_rate > 0) {
+        ready_seconds = std::max(ready_seconds, stopwatch.get_seconds() - kReadAheadSeconds) + page_size / source_rate;
+        std::this_thread::sleep_for(Seconds(ready_seconds - stopwatch.get_seconds()));
+      }
+      exchange.set_remaining_bytes((page_count - page_index) * page_size);
       Buffer page = pool->acquire();
-      page.resize(settings_.exchange.page_size);
+      page.resize(page_size);
       const std::uint64_t tag = random();
       std::memset(page.data(), static_cast<int>(tag), page.size());
       std::memcpy(page.data(), &tag, sizeof(tag));
       tag_sum += tag;
-      exchange.send(settings_.is_incast ? 0 : tag % settings_.member_count, std::move(page));
+      exchange.send(choose_receiver(tag, page_index * page_size), std::move(page));
     }
     exchange.send_marker(kAllSteps);
     return tag_sum;
+  }
+
+  std::uint32_t choose_receiver(std::uint64_t tag, std::size_t sent_bytes) const {
+    if (settings_.is_incast) return 0;
+    if (settings_.slice_bytes == 0) return tag % settings_.member_count;
+    const std::uint32_t rack_count = settings_.rack_count;
+    const std::size_t position = index_ / rack_count + sent_bytes / settings_.slice_bytes;
+    return position % (settings_.member_count / rack_count) * rack_count + tag % rack_count;
   }
 
   std::uint64_t receive_pages(Exchange& exchange, const std::stop_token& stop) {
@@ -231,7 +266,9 @@ void print_results(const Settings& settings, std::span<const MemberResult> resul
   double gigabytes = 0, cpu_seconds = 0;
   std::uint64_t tag_balance = 0;
   std::size_t false_report_count = 0;
+  std::vector<double> delivery_seconds;
   for (const MemberResult& result : results) {
+    delivery_seconds.push_back(result.delivery_seconds);
     gigabytes += result.received_bytes / 1e9;
     cpu_seconds += result.cpu_seconds;
     tag_balance += result.tag_balance;
@@ -243,10 +280,11 @@ void print_results(const Settings& settings, std::span<const MemberResult> resul
       "{{\"connect_seconds\": {:.2f}, \"transfer_seconds\": {:.2f}, \"received_megabytes_per_second\": {:.1f}, "
       "\"sustained_megabytes_per_second\": {:.2f}, \"cpu_seconds_per_gigabyte\": {:.3f}, \"bytes_per_peer\": {:.0f}, "
       "\"peak_rss_megabytes\": {:.1f}, "
-      "\"false_report_count\": {}}}\n",
+      "\"false_report_count\": {}, \"delivery_seconds\": [{:.2f}]}}\n",
       first.connect_seconds, first.transfer_seconds, first.received_bytes / first.transfer_seconds / 1e6,
       first.sustained_bytes_per_second / 1e6, cpu_seconds / gigabytes,
-      first.connection_bytes / (settings.member_count - 1), first.peak_rss_bytes / 1e6, false_report_count);
+      first.connection_bytes / std::max(1U, settings.member_count - 1), first.peak_rss_bytes / 1e6, false_report_count,
+      fmt::join(delivery_seconds, ", "));
 }
 
 }  // namespace
@@ -257,8 +295,12 @@ int main(int argc, char** argv) {
   CLI::App app("Measures the exchange alone. Rates and memory are those of member 0.");
   app.option_defaults()->always_capture_default();
   app.add_option("--members", settings.member_count)
-      ->check(CLI::Range(std::size_t{2}, pipesort::exchange::kMaxMemberCount));
+      ->check(CLI::Range(std::size_t{1}, pipesort::exchange::kMaxMemberCount));
   app.add_option("--bytes-per-sender", settings.bytes_per_sender);
+  app.add_option("--source-bytes-per-second", settings.source_rates);
+  app.add_option("--racks", settings.rack_count)->check(CLI::PositiveNumber);
+  app.add_option("--slice-bytes", settings.slice_bytes);
+  app.add_option("--held-pages", settings.exchange.held_page_count);
   app.add_option("--page-size", settings.exchange.page_size);
   app.add_option("--send-pages", settings.send_page_count);
   app.add_option("--receive-pages", settings.exchange.receive_page_count);
@@ -271,8 +313,8 @@ int main(int argc, char** argv) {
   app.add_option("--cpus", settings.transport.cpu_count);
   app.add_flag("--tls", settings.transport.force_tls);
   app.add_flag("--incast", settings.is_incast);
-  app.add_option("--namespaces", settings.namespaces)->expected(2);
-  app.add_option("--hosts", settings.hosts)->expected(2);
+  app.add_option("--namespaces", settings.namespaces);
+  app.add_option("--hosts", settings.hosts);
   app.add_option("--user-id", settings.user_id);
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::warn);

@@ -114,6 +114,7 @@ void Exchange::send(std::uint32_t member_index, Buffer page) {
 
 void Exchange::post_pages(std::uint32_t queue_index, std::vector<ExchangePage> pages) {
   post_update([this, queue_index, pages = std::move(pages)]() mutable {
+    hops_->get_first_session().set_remaining_bytes(remaining_bytes_);
     hops_->get_first_session().send(peer_indexes_[queue_index], std::move(pages));
   });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <memory>
@@ -87,13 +88,18 @@ class Exchange {
   ~Exchange();
 
   // Returns a pool for the pages of send(). Those for this member reach receive() without a copy. Its memory returns to
-  // the arena together with the receive pages. Waits until the arena has room. Call it before send_marker() and close().
+  // the arena together with the receive pages. Waits until the arena has room. Call it before send_marker() and
+  // close().
   std::shared_ptr<BufferPool> create_send_pool(std::size_t page_count, const std::stop_token& stop = {}) const;
 
   // Queues the first size() bytes of `page`, and releases it once they are written to the socket. Does not block.
   // A page for this member is exchanged for a receive page in turn with the other senders, so the receiver never holds
   // the caller's pages. Throws InvalidInputError unless 0 < size() <= page_size.
   void send(std::uint32_t member_index, Buffer page);
+
+  // Sets the bytes that this member has yet to pass to send() before its next marker. Among the senders of a rack,
+  // those with more get grants first, so that all finish together.
+  void set_remaining_bytes(std::uint64_t bytes) { remaining_bytes_ = bytes; }
 
   // Queues the pages that send() holds back.
   void flush();
@@ -139,6 +145,7 @@ class Exchange {
   std::vector<std::uint32_t> peer_indexes_;
   // Released receive pages, which may outlive this object, request an update through it.
   const std::shared_ptr<net::LoopTrigger> update_trigger_;
+  std::atomic<std::uint64_t> remaining_bytes_ = 0;
   std::weak_ptr<BufferPool> receive_pool_;
   std::optional<PageBatcher> batcher_;
   ExchangeMailbox mailbox_;

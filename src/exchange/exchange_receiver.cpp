@@ -51,6 +51,7 @@ bool ExchangeReceiver::apply_header(std::uint32_t sender_index, const pb::Exchan
     if (sender.pending_markers.size() > kAllSteps) sender.pending_markers.pop_back();
     sender.pending_markers.push_back({header.marker_number(), header.marker_page_count()});
   }
+  grants_.set_remaining_bytes(sender_index, header.remaining_bytes());
   grants_.announce(sender_index, header.announced_page_count());
   return try_acknowledge(sender_index);
 }
@@ -122,6 +123,7 @@ bool ExchangeReceiver::try_acknowledge(std::uint32_t sender_index) {
   });
   if (end == sender.pending_markers.begin()) return false;
   sender.acknowledged_marker_number = std::prev(end)->number;
+  grants_.set_finished_step_count(sender_index, sender.acknowledged_marker_number);
   sender.pending_markers.erase(sender.pending_markers.begin(), end);
   may_complete_ = true;
   return true;

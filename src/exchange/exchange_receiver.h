@@ -14,7 +14,9 @@ class ExchangeReceiver {
   // Nothing else may acquire pages from `pool`.
   ExchangeReceiver(const ExchangeOptions& options, std::shared_ptr<BufferPool> pool);
 
-  // Applies the sender's announcement and marker. Returns whether the sender needs a header now.
+  void set_rack(std::uint32_t sender_index, std::uint32_t rack_id) { grants_.set_rack(sender_index, rack_id); }
+
+  // Applies the sender's announcement, remaining bytes and marker. Returns whether the sender needs a header now.
   bool apply_header(std::uint32_t sender_index, const pb::ExchangeHeader& header);
   void fill_header(std::uint32_t sender_index, pb::ExchangeHeader& header) const;
 

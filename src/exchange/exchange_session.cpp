@@ -49,6 +49,7 @@ void ExchangeSession::start() {
     Peer& peer = peers_[index];
     peer.connection = router_.find_connection(peer.pair);
     peer.was_connected = peer.is_connection_inherited = peer.connection != nullptr;
+    if (peer.connection) receiver_.set_rack(index, peer.connection->get_peer_rack_id());
     connect_if_client(peer);
     // If the peer has dropped a connection from an earlier round, this header reveals it.
     if (peer.connection && peer.pair.is_local_client()) request_header(index);
@@ -100,6 +101,7 @@ void ExchangeSession::on_connected(std::uint64_t remote, net::Connection& connec
   peer.connection = &connection;
   peer.was_connected = true;
   peer.tick_byte_count = 0;
+  receiver_.set_rack(*index, connection.get_peer_rack_id());
   pb::ExchangeHeader header = make_header(*index);
   header.set_resumed_page_count(peer.sender.get_sent_count());
   // If the peer's end of the round does not exist yet, it has sent nothing and discards this header.
@@ -173,6 +175,7 @@ pb::ExchangeHeader ExchangeSession::make_header(std::uint32_t index) const {
   pb::ExchangeHeader header;
   header.set_round_id(options_.round_id);
   header.set_capacity_factor(capacity_factor_);
+  header.set_remaining_bytes(remaining_bytes_);
   peers_[index].sender.fill_header(header);
   receiver_.fill_header(index, header);
   return header;

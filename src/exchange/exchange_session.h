@@ -47,6 +47,7 @@ class ExchangeSession final : public RoundHandler {
 
   // See the functions of Exchange. Call update() afterwards.
   void send(std::uint32_t member_index, std::vector<ExchangePage> pages);
+  void set_remaining_bytes(std::uint64_t bytes) { remaining_bytes_ = bytes; }
   void send_marker(Marker marker);
   void announce_capacity(double factor);
 
@@ -119,6 +120,7 @@ class ExchangeSession final : public RoundHandler {
   std::deque<std::uint32_t> blocked_frame_indexes_;
   std::vector<ExchangePage> unpublished_pages_;
   Marker marker_ = 0;
+  std::uint64_t remaining_bytes_ = 0;
   double capacity_factor_ = 0;
   // Sent to other members.
   std::uint64_t data_frame_count_ = 0;

@@ -8,6 +8,32 @@
 
 namespace pipesort::exchange {
 
+template <typename Function>
+void GrantScheduler::change_sender(Sender& sender, Function change) {
+  Rack& previous_rack = racks_[sender.rack_id];
+  previous_rack.in_flight_count -= sender.in_flight_count;
+  if (sender.is_queued) previous_rack.queue.erase(sender.key);
+  change();
+  Rack& rack = racks_[sender.rack_id];
+  rack.in_flight_count += sender.in_flight_count;
+  if (sender.is_queued) rack.queue.insert(sender.key);
+}
+
+void GrantScheduler::set_rack(std::uint32_t sender_index, std::uint32_t rack_id) {
+  Sender& sender = senders_[sender_index];
+  change_sender(sender, [&] { sender.rack_id = rack_id; });
+}
+
+void GrantScheduler::set_finished_step_count(std::uint32_t sender_index, std::uint32_t step_count) {
+  Sender& sender = senders_[sender_index];
+  change_sender(sender, [&] { sender.key.finished_step_count = step_count; });
+}
+
+void GrantScheduler::set_remaining_bytes(std::uint32_t sender_index, std::uint64_t bytes) {
+  Sender& sender = senders_[sender_index];
+  change_sender(sender, [&] { sender.key.complemented_remaining_bytes = ~bytes; });
+}
+
 void GrantScheduler::announce(std::uint32_t sender_index, std::uint64_t page_count) {
   Sender& sender = senders_[sender_index];
   sender.announced_count = std::max(sender.announced_count, page_count);
@@ -20,13 +46,9 @@ void GrantScheduler::add_link_credit(double page_count) {
 }
 
 std::optional<std::uint32_t> GrantScheduler::issue_grant(std::size_t free_page_count, double link_share) {
-  while (!queue_.empty() && !is_eligible(senders_[queue_.front()])) {
-    senders_[queue_.front()].is_queued = false;
-    queue_.pop_front();
-  }
-  if (queue_.empty()) return std::nullopt;
-  const std::uint32_t sender_index = queue_.front();
-  Sender& sender = senders_[sender_index];
+  const std::optional<std::uint32_t> sender_index = find_next_sender();
+  if (!sender_index) return std::nullopt;
+  Sender& sender = senders_[*sender_index];
   const bool has_credit = link_credit_ > 0 && link_share == 1;
   const bool admits_grantee =
       has_credit || grantee_count_ < limits_.max_grantee_count || in_flight_count_ < limits_.min_in_flight_page_count;
@@ -43,9 +65,8 @@ std::optional<std::uint32_t> GrantScheduler::issue_grant(std::size_t free_page_c
   sender.granted_count += page_count;
   add_link_credit(-static_cast<double>(page_count));
   update_counts(sender, sender.in_flight_count + page_count, sender.reserved_count + page_count);
-  sender.is_queued = false;
-  queue_.pop_front();
-  enqueue_if_eligible(sender_index);
+  dequeue(sender);
+  enqueue_if_eligible(*sender_index);
   return sender_index;
 }
 
@@ -84,19 +105,43 @@ bool GrantScheduler::is_eligible(const Sender& sender) const {
 
 // Ordered input leaves one sender per receiver, whose rate is its limit divided by the round-trip time.
 std::size_t GrantScheduler::get_sender_limit() const {
-  const bool is_contended = grantee_count_ > 1 || queue_.size() > 1;
+  const bool is_contended = grantee_count_ > 1 || queued_count_ > 1;
   return is_contended ? limits_.sender_page_count
                       : std::max(limits_.sender_page_count, limits_.window_page_count * 3 / 4);
 }
 
+std::optional<std::uint32_t> GrantScheduler::find_next_sender() {
+  std::optional<std::pair<std::size_t, QueueKey>> best;
+  for (auto& [id, rack] : racks_) {
+    while (!rack.queue.empty() && !is_eligible(senders_[rack.queue.begin()->sender_index])) {
+      dequeue(senders_[rack.queue.begin()->sender_index]);
+    }
+    if (rack.queue.empty()) continue;
+    const std::pair candidate(rack.in_flight_count, *rack.queue.begin());
+    if (!best || candidate < *best) best = candidate;
+  }
+  return best ? std::optional(best->second.sender_index) : std::nullopt;
+}
+
+void GrantScheduler::dequeue(Sender& sender) {
+  racks_[sender.rack_id].queue.erase(sender.key);
+  sender.is_queued = false;
+  --queued_count_;
+}
+
 void GrantScheduler::enqueue_if_eligible(std::uint32_t sender_index) {
   Sender& sender = senders_[sender_index];
-  if (is_eligible(sender) && !std::exchange(sender.is_queued, true)) queue_.push_back(sender_index);
+  if (!is_eligible(sender) || std::exchange(sender.is_queued, true)) return;
+  sender.key.sequence_number = ++last_sequence_number_;
+  sender.key.sender_index = sender_index;
+  racks_[sender.rack_id].queue.insert(sender.key);
+  ++queued_count_;
 }
 
 void GrantScheduler::update_counts(Sender& sender, std::size_t in_flight_count, std::size_t reserved_count) {
   if (sender.in_flight_count != 0) --grantee_count_;
   if (in_flight_count != 0) ++grantee_count_;
+  racks_[sender.rack_id].in_flight_count += in_flight_count - sender.in_flight_count;
   in_flight_count_ += in_flight_count - std::exchange(sender.in_flight_count, in_flight_count);
   reserved_count_ += reserved_count - std::exchange(sender.reserved_count, reserved_count);
 }

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
+#include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 namespace pipesort::exchange {
@@ -19,12 +20,21 @@ struct GrantLimits {
 
 // Decides which senders may send how many pages to one receiver. It does no I/O.
 //
-// Senders with announced pages take turns. A grant reserves receive pages and a part of the window until its pages have
+// The next grant goes to the rack with the fewest pages in flight, so that no uplink idles while its senders wait.
+// Within that rack, and among racks that tie, it goes to the sender that is furthest behind: in the earliest step, and
+// with the most remaining bytes. Senders that tie take turns. journal/fair-grants.md has the alternatives.
+//
+// A grant reserves receive pages and a part of the window until its pages have
 // arrived, or until it expires. A sender may still use an expired grant, and gets no other until it has. Not
 // thread-safe.
 class GrantScheduler {
  public:
   GrantScheduler(std::size_t sender_count, const GrantLimits& limits) : limits_(limits), senders_(sender_count) {}
+
+  // All three start as zero.
+  void set_rack(std::uint32_t sender_index, std::uint32_t rack_id);
+  void set_finished_step_count(std::uint32_t sender_index, std::uint32_t step_count);
+  void set_remaining_bytes(std::uint32_t sender_index, std::uint64_t bytes);
 
   // `page_count` is cumulative.
   void announce(std::uint32_t sender_index, std::uint64_t page_count);
@@ -54,7 +64,25 @@ class GrantScheduler {
   std::size_t get_in_flight_count() const { return in_flight_count_; }
 
  private:
+  // The smallest is served first.
+  struct QueueKey {
+    std::uint32_t finished_step_count = 0;
+    std::uint64_t complemented_remaining_bytes = UINT64_MAX;
+    std::uint64_t sequence_number = 0;
+    std::uint32_t sender_index = 0;
+
+    auto operator<=>(const QueueKey&) const = default;
+  };
+
+  struct Rack {
+    // Its senders that wait for a grant. Some may no longer be eligible.
+    std::set<QueueKey> queue;
+    std::size_t in_flight_count = 0;
+  };
+
   struct Sender {
+    std::uint32_t rack_id = 0;
+    QueueKey key;
     // Cumulative.
     std::uint64_t announced_count = 0;
     std::uint64_t granted_count = 0;
@@ -67,12 +95,20 @@ class GrantScheduler {
 
   bool is_eligible(const Sender& sender) const;
   std::size_t get_sender_limit() const;
+  std::optional<std::uint32_t> find_next_sender();
+  // Calls `change`, which may change the sender's key and rack, and keeps the sender queued if it is.
+  template <typename Function>
+  void change_sender(Sender& sender, Function change);
+  void dequeue(Sender& sender);
   void enqueue_if_eligible(std::uint32_t sender_index);
   void update_counts(Sender& sender, std::size_t in_flight_count, std::size_t reserved_count);
 
   const GrantLimits limits_;
   std::vector<Sender> senders_;
-  std::deque<std::uint32_t> queue_;
+  // By ID.
+  std::map<std::uint32_t, Rack> racks_;
+  std::size_t queued_count_ = 0;
+  std::uint64_t last_sequence_number_ = 0;
   std::size_t in_flight_count_ = 0;
   std::size_t reserved_count_ = 0;
   std::size_t grantee_count_ = 0;

@@ -206,7 +206,8 @@ bool Connection::advance_handshake() {
     return false;
   }
   request_ = setup_->handshake->get_request();
-  if (context_.uplink && context_.uplink->get_rack_id() != setup_->handshake->get_peer_rack_id()) {
+  peer_rack_id_ = setup_->handshake->get_peer_rack_id();
+  if (context_.uplink && context_.uplink->get_rack_id() != peer_rack_id_) {
     send_route_.uplink = &context_.uplink->get_send_link();
     receive_route_.uplink = &context_.uplink->get_receive_link();
   }

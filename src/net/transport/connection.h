@@ -90,6 +90,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return request_.named_client ? *request_.named_client : get_administrator();
   }
   const std::string& get_peer_name() const { return peer_name_; }
+  // Of an open connection: the hash of the name of the peer's rack, or zero if it has none.
+  std::uint32_t get_peer_rack_id() const { return peer_rack_id_; }
   std::uint64_t get_received_byte_count() const { return received_byte_count_; }
   std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
   bool is_resolving() const { return setup_ && !socket_.is_open(); }
@@ -158,6 +160,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Null once closed.
   std::shared_ptr<ConnectionHandler> handler_;
   FrameLimits limits_;
+  std::uint32_t peer_rack_id_ = 0;
   ServiceRequest request_;
   std::string peer_name_;
   asio::ip::tcp::socket socket_;

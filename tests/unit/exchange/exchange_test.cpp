@@ -115,6 +115,27 @@ TEST_F(ExchangeTest, ReturnsFullBatchesWhileThePoolHasRoom) {
   for (const std::size_t expected_count : {5, 5, 2, 0}) EXPECT_EQ(exchanges[0]->receive(5, {}).size(), expected_count);
 }
 
+TEST_F(ExchangeTest, SenderWithMoreRemainingBytesIsServedFirst) {
+  constexpr std::size_t kPageCount = 20;
+  add_members(3);
+  options.receive_page_count = 1;
+  start_round();
+  send_pages(0, 0, 1);
+  std::vector<Buffer> blocking_pages = exchanges[0]->receive(1, {});
+  Pages expected_pages;
+  for (const std::uint32_t sender : {1, 2}) {
+    exchanges[sender]->set_remaining_bytes(sender * kMiB);
+    expected_pages = send_pages(sender, 0, kPageCount);
+    // Headers are not acknowledged, but this one follows the announcements.
+    exchanges[sender]->announce_capacity(1.0 / sender);
+    ASSERT_TRUE(net::poll_until([&] { return exchanges[0]->get_status().min_capacity_factor == 1.0 / sender; }));
+  }
+  blocking_pages.clear();
+  Pages pages;
+  while (pages.size() < kPageCount) pages.insert(net::convert_to_string(exchanges[0]->receive(1, {}).at(0)));
+  EXPECT_TRUE(pages == expected_pages);
+}
+
 TEST_F(ExchangeTest, SealedAndDrainedExchangeHoldsNoMemory) {
   add_members(2);
   start_round();

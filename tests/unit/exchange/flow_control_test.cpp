@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <random>
 
@@ -94,6 +94,46 @@ TEST(GrantSchedulerTest, SmallGrantsExceedTheGranteeLimit) {
   for (std::uint32_t index = 0; index < 10; ++index) scheduler.announce(index, 1);
   while (scheduler.issue_grant(/*free_page_count=*/100)) continue;
   EXPECT_EQ(scheduler.get_in_flight_count(), 5);
+}
+
+// Issues grants until none is possible, and returns their senders. Unless `keeps_in_flight`, each page arrives at once.
+std::vector<std::uint32_t> list_grantees(GrantScheduler& scheduler, bool keeps_in_flight = false) {
+  std::vector<std::uint32_t> indexes;
+  while (const std::optional<std::uint32_t> index = scheduler.issue_grant(/*free_page_count=*/100)) {
+    indexes.push_back(*index);
+    if (!keeps_in_flight && scheduler.try_start_frame(*index, 1, 100)) scheduler.finish_frame(*index, 1);
+  }
+  return indexes;
+}
+
+TEST(GrantSchedulerTest, SendersThatTieTakeTurns) {
+  GrantScheduler scheduler(3, {});
+  for (const std::uint32_t index : {2, 0, 1}) scheduler.announce(index, 2);
+  EXPECT_THAT(list_grantees(scheduler), testing::ElementsAre(2, 0, 1, 2, 0, 1));
+}
+
+TEST(GrantSchedulerTest, ServesTheEarliestStepAndThenTheMostRemainingBytes) {
+  GrantScheduler scheduler(4, {});
+  for (std::uint32_t index = 0; index < 4; ++index) {
+    scheduler.announce(index, 2);
+    scheduler.set_remaining_bytes(index, 1000 * index);
+  }
+  scheduler.set_finished_step_count(3, 1);
+  EXPECT_THAT(list_grantees(scheduler), testing::ElementsAre(2, 2, 1, 1, 0, 0, 3, 3));
+}
+
+TEST(GrantSchedulerTest, RackThatIsBehindDoesNotTakeTheWholeWindow) {
+  GrantScheduler scheduler(8, {.window_page_count = 4, .max_grantee_count = 4});
+  for (std::uint32_t index = 0; index < 8; ++index) {
+    scheduler.announce(index, 1);
+    scheduler.set_remaining_bytes(index, 1000 * index);
+    scheduler.set_rack(index, 1 + index / 4);
+  }
+  EXPECT_THAT(list_grantees(scheduler, /*keeps_in_flight=*/true), testing::ElementsAre(7, 3, 6, 2));
+  // The pages of a rack whose uplink is idle arrive first, and that rack gets their part of the window again.
+  ASSERT_TRUE(scheduler.try_start_frame(3, 1, 100));
+  scheduler.finish_frame(3, 1);
+  EXPECT_THAT(list_grantees(scheduler, /*keeps_in_flight=*/true), testing::ElementsAre(1));
 }
 
 TEST(GrantSchedulerTest, RejectsPagesThatWereNotGranted) {
