@@ -332,7 +332,7 @@ components:
     view:
       name: view
       in: query
-      description: The summary of an unfinished job has no nodes and no utilization.
+      description: The summary of an unfinished job has no nodes, utilization or breakdown.
       schema: {type: string, enum: [full, summary], default: full}
   responses:
     Empty:
@@ -416,6 +416,102 @@ components:
         is_upload_complete: {type: boolean, description: "A client of the put has requested the commit, so the job accepts no other records."}
         advice: {type: string, description: "Of a failed job: what to do next."}
         slowdowns: {type: array, items: {$ref: "#/components/schemas/Slowdown"}}
+        breakdown: {$ref: "#/components/schemas/SortBreakdown"}
+    SortBreakdown:
+      description: "Where the time of a sort has gone; see monitoring.md. The five durations from queued_seconds on add up to elapsed_seconds."
+      type: object
+      additionalProperties: false
+      properties:
+        limit_seconds: {type: number, description: "The largest of limits, or zero if the disks are not calibrated."}
+        limits: {type: array, items: {$ref: "#/components/schemas/ResourceLimit"}}
+        rounds: {type: array, items: {$ref: "#/components/schemas/RoundBreakdown"}}
+        queued_seconds: {type: number}
+        kept_round_seconds: {type: number}
+        discarded_round_seconds: {type: number}
+        between_rounds_seconds: {type: number}
+        before_commit_seconds: {type: number}
+        tail_seconds: {type: number}
+        before_commit_shares: {$ref: "#/components/schemas/TimeShares"}
+        bytes_per_input_byte: {$ref: "#/components/schemas/ByteFactors"}
+        is_incomplete: {type: boolean, description: "The leader has changed, so some measurements are missing."}
+    ResourceLimit:
+      description: "The least time that one resource needs for its bytes, at the calibrated rate of the whole cluster."
+      type: object
+      additionalProperties: false
+      properties:
+        resource: {type: string, enum: [disks, links, uplinks]}
+        seconds: {type: number}
+        bytes_per_second: {type: number}
+        input_bytes: {type: integer, format: int64, minimum: 0}
+        overflow_bytes: {type: integer, format: int64, minimum: 0}
+        output_bytes: {type: integer, format: int64, minimum: 0}
+    ByteFactors:
+      description: "Bytes per byte of the input."
+      type: object
+      additionalProperties: false
+      properties:
+        disk_read: {type: number}
+        disk_written: {type: number}
+        links: {type: number}
+        uplinks: {type: number}
+        stored_parity: {type: number}
+    RoundBreakdown:
+      description: "Times are seconds since the job's submission. Nothing was measured before resumed_seconds."
+      type: object
+      additionalProperties: false
+      properties:
+        number: {type: integer, format: int64, minimum: 0}
+        kind: {type: string, enum: [direct, distribution, merge]}
+        outcome: {type: string, enum: [running, complete, truncated, discarded]}
+        reason: {type: string}
+        start_seconds: {type: number}
+        end_seconds: {type: number}
+        resumed_seconds: {type: number}
+        worker_count: {type: integer, format: int64, minimum: 0}
+        phases: {type: array, items: {$ref: "#/components/schemas/PhaseBreakdown"}}
+        timelines: {type: array, items: {$ref: "#/components/schemas/WorkerTimeline"}}
+    PhaseBreakdown:
+      description: "When so many workers had ended the phase, in seconds since the job's submission. A time that is unknown or has not come is absent."
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        start_seconds: {type: number}
+        first_seconds: {type: number}
+        half_seconds: {type: number}
+        ninety_percent_seconds: {type: number}
+        all_seconds: {type: number}
+        shares: {$ref: "#/components/schemas/TimeShares"}
+        laggards: {type: array, items: {$ref: "#/components/schemas/Laggard"}}
+        late_worker_count: {type: integer, format: int64, minimum: 0}
+    TimeShares:
+      description: "Means over workers and time, each in [0, 1]. waiting_for divides waiting by its causes."
+      type: object
+      additionalProperties: false
+      properties:
+        cpu: {type: number}
+        disks: {type: number}
+        links: {type: number}
+        uplinks: {type: number}
+        waiting: {type: number}
+        waiting_for: {type: object, additionalProperties: {type: number}}
+    Laggard:
+      description: "A worker that has ended a phase late, has left during it, or has held up the others."
+      type: object
+      additionalProperties: false
+      properties:
+        worker: {type: string}
+        cause: {type: string, enum: [unknown, fault, slow_disk, slow_link, slow_cpu, more_work, waiting]}
+        evidence: {type: string}
+        lag_seconds: {type: number}
+    WorkerTimeline:
+      description: "Milliseconds since the job's submission: the end of each phase that the worker has ended, and when it left the round. Zero means unknown, or never."
+      type: object
+      additionalProperties: false
+      properties:
+        worker: {type: string}
+        end_ms: {type: array, items: {type: integer, minimum: 0}}
+        left_ms: {type: integer, format: int64, minimum: 0}
     Slowdown:
       description: "An interval, in seconds since the job's submission, in which a disk, link or CPU was a straggler."
       type: object
@@ -440,7 +536,7 @@ components:
         jobs:
           type: array
           items: {$ref: "#/components/schemas/JobStatus"}
-          description: "Without nodes, events, utilization and slowdowns."
+          description: "Without nodes, events, utilization, slowdowns and breakdown."
     Prediction:
       type: object
       additionalProperties: false
