@@ -17,7 +17,8 @@ inline void check_budgets(const std::vector<const pb::TaskSpec*>& tasks, std::ui
     if (!task->has_budget()) continue;
     if (task->budget().pool() != pb::MemoryBudget::none) {
       budgets[task->job_id()] = task->budget();
-    } else if (!task->dataset().has_confirm()) {
+    } else if (!task->dataset().has_confirm() && !task->dataset().export_().is_unexport() &&
+               task->dataset().export_().step() != pb::ExportTask::remove) {
       throw InvariantViolation("a task with buffers has no budget");
     }
   }
