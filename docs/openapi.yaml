@@ -164,7 +164,7 @@ paths:
       parameters:
         - name: format_version
           in: query
-          description: The highest manifest version that the reader knows. A dataset with typed keys needs 2.
+          description: The highest manifest version that the reader knows. A dataset with typed keys needs 2, and a compressed one 4.
           schema: {type: integer, default: 1}
       responses:
         "200":
@@ -772,6 +772,7 @@ components:
         replace: {type: boolean}
         parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
         exchange_route: {type: string, enum: [automatic, direct, two_hop, deferred, grouped], description: "Default: automatic."}
+        compress: {type: boolean, description: "Stores the output compressed. Default: whether all inputs with records are compressed."}
         allow_empty: {type: boolean, description: "Accepts a result without records under replace."}
     GenerateRequest:
       type: object
@@ -786,6 +787,7 @@ components:
         replica_count: {type: integer, minimum: 0}
         replace: {type: boolean}
         parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
+        compress: {type: boolean, description: "Stores the dataset compressed."}
         allow_empty: {type: boolean, description: "Accepts a result without records under replace."}
     PutRequest:
       description: >-
@@ -802,6 +804,7 @@ components:
         expected_bytes: {type: integer, format: int64, minimum: 0, description: "Zero if unknown."}
         source_paths: {type: array, items: {type: string}, description: "The client's paths in input order."}
         source_fingerprint: {$ref: "#/components/schemas/Id", description: "If it differs from the commit's, a repeated job is outdated."}
+        compress: {type: boolean, description: "The client writes compressed files."}
         allow_empty: {type: boolean, description: "Accepts a result without records under replace."}
     ImportRequest:
       type: object
@@ -822,6 +825,7 @@ components:
         trailer_bytes: {type: integer, format: int64, minimum: 0}
         workers: {type: array, items: {type: string}, description: "Default: all workers."}
         record_format: {type: string, enum: [auto_detect, binary, lines]}
+        compress: {type: boolean, description: "Stores the copies compressed. Needs parity."}
         allow_empty: {type: boolean, description: "Accepts empty files under expected_file_count, and under replace."}
     VerifyRequest:
       type: object
@@ -906,13 +910,21 @@ components:
         bottleneck: {type: string, description: "disk, link, uplink, cpu, or the disk that holds most of an uneven input."}
         disk_bytes_per_node: {type: integer, format: int64, minimum: 0, description: "Of input, runs, output and its parity."}
     DataFile:
-      description: "The unit of replication: whole raw records, identical in all replicas."
+      description: "The unit of replication: bytes that are identical in all replicas."
       type: object
       additionalProperties: false
       properties:
         id: {$ref: "#/components/schemas/Id", description: "Random, and never reused for other content."}
         record_count: {type: integer, format: int64, minimum: 0}
         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+        frames: {$ref: "#/components/schemas/FrameLayout"}
+    FrameLayout:
+      description: "How a compressed file holds its records. A plain file has none."
+      type: object
+      additionalProperties: false
+      properties:
+        frame_record_count: {type: integer, minimum: 0}
+        stored_size: {type: integer, format: int64, minimum: 0, description: "The size of the file in bytes."}
     Tally:
       description: "Order-independent summary of a multiset of records."
       type: object
@@ -944,6 +956,8 @@ components:
         survives_rack_loss:
           type: boolean
           description: Whether any one rack can be lost without losing a record. Absent with fewer than two racks.
+        stored_bytes: {type: integer, format: int64, minimum: 0, description: "Of the data files, without replicas, parity and key indexes."}
+        is_compressed: {type: boolean}
         is_checking: {type: boolean, description: "The health and the tolerated losses are the last known ones, and are being updated."}
         tolerated_loss_count:
           type: integer
@@ -1128,6 +1142,7 @@ components:
       properties:
         record_count: {type: integer, format: int64, minimum: 0}
         locations: {type: array, items: {$ref: "#/components/schemas/FileLocation"}}
+        frames: {$ref: "#/components/schemas/FrameLayout"}
     NodeHardware:
       type: object
       additionalProperties: false
@@ -1204,6 +1219,7 @@ components:
         worker: {type: string}
         host: {type: string, description: "Host and path are empty for a worker that has not registered."}
         path: {type: string}
+        compressed_path: {type: string, description: "Only for a compressed file, whose path cannot be opened."}
         offset:
           type: integer
           format: int64
