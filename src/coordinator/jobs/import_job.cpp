@@ -36,6 +36,9 @@ class ImportJob final : public Job {
     if (!pb::ImportRequest::Mode_IsValid(request_.mode())) {
       throw InvalidInputError("import has unknown mode={}", static_cast<int>(request_.mode()));
     }
+    if (request_.compress() && !request_.parity()) {
+      throw InvalidInputError("import with compress=true needs parity=true, because only that copies the files");
+    }
     if (!pb::RecordFormat_IsValid(request_.record_format())) {
       throw InvalidInputError("import has unknown record_format={}", static_cast<int>(request_.record_format()));
     }
@@ -162,7 +165,7 @@ class ImportJob final : public Job {
   void start_commit() {
     if (request_.parity()) {
       manifest_.mutable_header()->MergeFrom(protection_);
-      return ingest_.start(std::exchange(manifest_, {}), std::move(sources_));
+      return ingest_.start(std::exchange(manifest_, {}), std::move(sources_), request_.compress());
     }
     if (!is_shared()) sources_ = {};
     manifest_.set_has_mirrors(request_.mode() == pb::ImportRequest::mirrored);
