@@ -62,6 +62,9 @@ RoutePolicy get_route_policy(const Route& route) {
       {"POST /v1/expire", {kWriter, "expire_datasets", kAudited, add_expiry_fields}},
 
       {"GET /v1/clients", {kAdministrator, "list_clients", kNotAudited}},
+      {"GET /v1/catalog", {kAdministrator, "get_catalog", kNotAudited}},
+      {"POST /v1/catalog/adopt", {kAdministrator, "adopt_workers"}},
+      {"POST /v1/clients/{name}/tokens", {kAdministrator, "create_token"}},
       {"POST /v1/clients/{name}/revoke", {kAdministrator, "revoke_client"}},
       {"POST /v1/nodes/{name}/drain", {kAdministrator, "drain_node"}},
       {"POST /v1/nodes/{name}/undrain", {kAdministrator, "undrain_node"}},
