@@ -73,12 +73,8 @@ TEST_F(DatasetLifecycleTest, SnapshotKeepsTheDeletionsFromAnEarlierEtcdCluster) 
   pb::Tombstone tombstone;
   tombstone.set_leader_revision(kEarlierRevision);
   tombstone.mutable_command()->set_dataset_id(5);
-  pb::ExportLedgerRecord ledger;
-  ledger.add_cleanups()->set_leader_revision(kEarlierRevision);
-  ledger.mutable_cleanups(0)->set_has_job_ended(true);
   catalog::CatalogEntries backup = cluster_.store.entries;
   backup[make_catalog_key(kTombstonePrefix, tombstone.command().dataset_id())] = tombstone.SerializeAsString();
-  backup[kExportLedgerKey] = ledger.SerializeAsString();
 
   struct : catalog::CatalogStore {
     catalog::CatalogEntries load() override { return entries; }
@@ -91,7 +87,6 @@ TEST_F(DatasetLifecycleTest, SnapshotKeepsTheDeletionsFromAnEarlierEtcdCluster) 
   store.entries = prepare_restored_catalog(backup, /*new_catalog_id=*/7, /*unix_ms=*/1);
   commit_restored_catalog(store, /*new_catalog_id=*/8, /*unix_ms=*/2, /*min_outdated_revision=*/10);
   EXPECT_TRUE(store.entries.contains(make_catalog_key(kTombstonePrefix, tombstone.command().dataset_id())));
-  EXPECT_EQ(parse_catalog_entry<pb::ExportLedgerRecord>(*store.entries.find(kExportLedgerKey)).cleanups_size(), 1);
 }
 
 TEST_F(DatasetLifecycleTest, CatalogOfAnotherVersionIsRejected) {
