@@ -90,6 +90,10 @@ int FileSystem::link(int descriptor, const Path& path) {
       path, [&](const char* entry) { return ::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, entry, AT_SYMLINK_FOLLOW); });
 }
 
+int FileSystem::symlink(const Path& target, const Path& path) {
+  return call_on_entry(path, [&](const char* entry) { return ::symlink(target.c_str(), entry); });
+}
+
 int FileSystem::chmod(const Path& path, mode_t mode) {
   if (!is_refusing_symlinks) return ::chmod(path.c_str(), mode);
   const FileDescriptor file = open_without_symlinks(path, O_PATH, 0);

@@ -50,6 +50,7 @@ class FileSystem {
   virtual int rename_exclusively(const Path& old_path, const Path& new_path);
   // Gives the open file `descriptor` the name `path`.
   virtual int link(int descriptor, const Path& path);
+  virtual int symlink(const Path& target, const Path& path);
   virtual int chmod(const Path& path, mode_t mode);
   virtual int fchmod(int descriptor, mode_t mode);
   virtual int fchown(int descriptor, uid_t user_id, gid_t group_id);
@@ -108,8 +109,9 @@ class ScopedCallCounterSuspension {
   ~ScopedCallCounterSuspension();
 };
 
-// While it exists and `is_enabled` holds, the current thread's calls of open, mkdir, rmdir, unlink, rename, link and
-// chmod fail with ELOOP instead of following a symbolic link in any component. Their paths must be absolute.
+// While it exists and `is_enabled` holds, the current thread's calls of open, mkdir, rmdir, unlink, rename, link,
+// symlink and chmod fail with ELOOP instead of following a symbolic link in any component. Their paths must be
+// absolute.
 class ScopedSymlinkRefusal {
  public:
   explicit ScopedSymlinkRefusal(bool is_enabled);

@@ -3,7 +3,7 @@
 #include "coordinator/core/catalog_lineage.h"
 #include "coordinator/core/client_table.h"
 #include "coordinator/core/dataset_registry.h"
-#include "coordinator/core/export_ledger.h"
+#include "coordinator/core/export_collector.h"
 #include "coordinator/core/network_monitor.h"
 #include "coordinator/core/space_ledger.h"
 #include "coordinator/core/task_dispatcher.h"
@@ -25,7 +25,7 @@ struct ClusterState {
         collector(term, membership, entries),
         datasets(term, membership, tasks, collector, entries),
         space(membership.get_workers()),
-        exports(term, membership, tasks, entries),
+        exports(term, membership, entries),
         history(term) {}
 
   TermState& term;
@@ -37,7 +37,8 @@ struct ClusterState {
   GarbageCollector collector;
   DatasetRegistry datasets;
   SpaceLedger space;
-  ExportLedger exports;
+  ExportRegistry exports;
+  ExportCollector export_collector{term, membership, tasks, exports};
   JobHistory history;
   UtilizationTracker utilization;
 };

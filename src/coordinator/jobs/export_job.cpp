@@ -1,48 +1,50 @@
 #include "coordinator/jobs/export_job.h"
 
+#include <filesystem>
+
+#include "coordinator/jobs/export_selection.h"
 #include "coordinator/jobs/export_space.h"
-#include "coordinator/jobs/export_steps.h"
 #include "coordinator/jobs/sections.h"
 #include "coordinator/tasks/retry_budget.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "record/tally.h"
+#include "storage/files/export_generation_path.h"
 
 namespace pipesort::coordinator {
 namespace {
 
 constexpr int kMaxLossCount = 2;
+constexpr std::uint32_t kMarkerFormatVersion = 1;
 
 // Writes each section as plain files on the worker that holds it. All live workers take part in each step, so that
-// every export directory is free of stale files and gets a marker. After a failure in any step, it starts over.
+// every export root gets a link and a marker. After a failure in any step, it starts over with a new generation.
 class ExportJob final : public Job {
  public:
-  ExportJob(const pb::ExportRequest& request, const std::string& base_job_id, JobContext& context, ExportLedger& ledger)
+  ExportJob(JobContext& context, ClusterState& cluster, const pb::JobRecord& record)
       : context_(context),
-        ledger_(ledger),
-        dataset_(context.get_input(request.name())),
+        cluster_(cluster),
+        record_(record),
+        dataset_(context.get_input(request_.name())),
         tasks_(context),
         retries_(context) {
-    validate_worker_path("directory", request.directory());
-    task_.set_directory(request.directory());
-    task_.set_base_job_id(base_job_id);
-    task_.set_dataset(request.name());
-    task_.set_mode(request.replace() ? pb::ExportTask::replace : pb::ExportTask::create);
+    validate_worker_path("directory", request_.directory());
   }
 
   void start() override {
+    registry_.commit_abandonment();
     if (context_.try_wait_for_input()) return;
     // A worker may have returned with other disk indexes.
-    dataset_ = context_.get_input(dataset_->header().name());
+    dataset_ = context_.get_input(request_.name());
     select_participants();
     assign_writers(list_writers());
     written_paths_.clear();
-    reset_export_task(context_, ledger_, task_);
-    removed_exports_ = ledger_.list_removed_exports(task_.directory());
-    // The ledger discards backups after the job only if this union is not empty.
-    task_.clear_removed_exports();
-    for (const auto& [worker, exports] : removed_exports_)
-      task_.mutable_removed_exports()->insert(exports.begin(), exports.end());
+    task_ = make_export_inspection(cluster_.history, record_);
     run_step(pb::ExportTask::inspect, &ExportJob::prepare_directories);
+  }
+
+  bool suspend() override {
+    registry_.commit_abandonment();
+    return false;
   }
 
   pb::Prediction predict_time() const override {
@@ -89,7 +91,7 @@ class ExportJob final : public Job {
       // The reservations of others include what they have written, which must not fail a job that has been admitted.
       const ExportSpacePlan plan =
           plan_export_space(context_, assignment_, dataset_->header().record_size(), inspections,
-                            /*subtracts_reservations=*/!ledger_.has_begun(context_.get_job_id()));
+                            /*subtracts_reservations=*/!registry_.has_begun(context_.get_job_id()));
       if (plan.shortages.empty()) {
         return context_.reserve_space(
             context_.get_space_ledger().limit_to_available_space(context_.get_job_id(), plan.requirement));
@@ -108,8 +110,11 @@ class ExportJob final : public Job {
     for (const std::string& worker : participants_) {
       pb::DatasetTaskSpec& spec = get_or_add_spec(specs, worker, dataset_->header());
       pb::ExportTask& task = *spec.mutable_export_() = task_;
-      const auto& removed_exports = removed_exports_[worker];
-      *task.mutable_removed_exports() = {removed_exports.begin(), removed_exports.end()};
+      if (step == pb::ExportTask::inspect) {
+        *task.mutable_cleanups() = registry_.list_cleanups(worker);
+        continue;
+      }
+      *task.mutable_paths() = paths_[worker];
       if (step == pb::ExportTask::write) {
         add_sections(spec, *task.mutable_sections(), assignment_[worker], context_.get_workers());
       } else if (written_paths_.contains(worker)) {
@@ -117,12 +122,23 @@ class ExportJob final : public Job {
       }
     }
     tasks_.run(std::move(specs), [this, on_success](const TaskOutcomes& outcomes) {
+      for (const auto& [worker, outcome] : outcomes) record_result(worker, outcome);
       if (!record_read_failures(context_, retries_, outcomes)) return (this->*on_success)(outcomes);
       for (const auto& [worker, outcome] : outcomes) {
         if (!outcome.has_succeeded()) record_failure(worker, outcome.report.failure());
       }
       start();
     });
+  }
+
+  void record_result(const std::string& worker, const TaskOutcome& outcome) {
+    const pb::ExportResult& result = get_export_result(outcome);
+    registry_.record_cleanups(worker, outcome.spec.export_(), result);
+    paths_[worker] = result.paths();
+    for (const std::string& reason : result.skip_reasons()) {
+      skip_reason_ = attribute_error(worker, reason);
+      context_.add_event("export_root_skipped", skip_reason_);
+    }
   }
 
   void record_failure(const std::string& worker, const pb::TaskFailure& failure) {
@@ -135,20 +151,103 @@ class ExportJob final : public Job {
     }
   }
 
+  bool is_own_export(const SelectedExport& selected) const {
+    const std::string& job_id = context_.get_requested_job_id();
+    if (!selected.generation.job_id().empty()) {
+      return selected.generation.job_id() == job_id && selected.generation.client() == record_.status().submitted_by();
+    }
+    // A marker names no client, and another one may have used the same ID.
+    return std::ranges::any_of(selected.directories, [&](const auto& entry) {
+      const pb::ExportMarker& marker = entry.second->marker();
+      return (marker.requested_job_id().empty() ? marker.job_id() : marker.requested_job_id()) == job_id &&
+             marker.dataset() == request_.name();
+    });
+  }
+
+  // Returns whether the job replaces `selected`. Throws RefusedError if it may not, but consumers could see it.
+  bool should_replace(const SelectedExport& selected, const std::set<std::string>& inspected_workers) const {
+    if (!is_live_generation(selected.generation)) return false;
+    if (request_.replace() || (record_.status().request().retry_failed() && is_own_export(selected))) return true;
+    if (std::ranges::any_of(selected.directories, [](const auto& entry) { return entry.second->is_published(); }) ||
+        (!selected.is_plain() && !list_unavailable_holders(selected.generation, inspected_workers).empty())) {
+      throw RefusedError("export directory {} already holds a completed export; --replace replaces it",
+                         request_.directory());
+    }
+    // A user may have moved the link of a generation elsewhere. What remains of a plain export is unfinished.
+    return selected.is_plain();
+  }
+
+  // Returns whether an earlier attempt of the job has exported the same records, and consumers see all of them.
+  bool try_keep_export() {
+    if (request_.replace() || replaced_exports_.size() != 1) return false;
+    const SelectedExport& selected = replaced_exports_.front();
+    if (selected.generation.dataset_id() != dataset_->header().dataset_id()) return false;
+    // Several workers may see the same file.
+    std::map<std::string, std::uint64_t> file_sizes;
+    for (const auto& [worker, found] : selected.directories) {
+      if (!found->is_published() || !found->is_unmodified()) return false;
+      for (const pb::ImportedFile& file : found->files()) file_sizes[file.path()] = file.size();
+    }
+    std::uint64_t byte_count = 0;
+    for (const auto& entry : file_sizes) byte_count += entry.second;
+    if (selected.directories.empty()) return false;
+    const pb::ExportMarker& marker = selected.directories.begin()->second->marker();
+    if (file_sizes.size() != marker.file_count() || byte_count != marker.record_count() * marker.record_size())
+      return false;
+    *task_.mutable_marker() = marker;
+    context_.add_event("export_unchanged", "the export of an earlier attempt is complete and current");
+    context_.succeed();
+    return true;
+  }
+
   void prepare_directories(const TaskOutcomes& outcomes) {
-    refuse_imported_export_files(context_, task_, outcomes);
-    reserve_space(outcomes);
-    inspected_parts_ = list_export_parts(outcomes);
-    begin_export_attempt(ledger_, outcomes, task_);
+    inspections_ = outcomes;
+    replaced_exports_ = select_exports(context_, registry_, task_, inspections_);
+    const std::set<std::string> inspected_workers(participants_.begin(), participants_.end());
+    std::erase_if(replaced_exports_,
+                  [&](const SelectedExport& selected) { return !should_replace(selected, inspected_workers); });
+    if (try_keep_export()) return;
+    refuse_pinned_exports(context_, replaced_exports_);
+    reserve_space(inspections_);
+    commit_attempt();
     run_step(pb::ExportTask::prepare, &ExportJob::write_files);
   }
 
-  void write_files(const TaskOutcomes& outcomes) {
-    for (const auto& [worker, outcome] : outcomes) {
-      for (const std::string& reason : outcome.report.dataset_result().export_skip_reasons()) {
-        context_.add_event("export_root_skipped", attribute_error(worker, reason));
+  void commit_attempt() {
+    generation_ = {};
+    generation_.set_id(context_.generate_id());
+    generation_.set_directory(request_.directory());
+    generation_.set_job_id(context_.get_requested_job_id());
+    generation_.set_client(record_.status().submitted_by());
+    generation_.set_dataset_id(dataset_->header().dataset_id());
+    std::set<std::string> stored_paths;
+    for (const auto& [worker, outcome] : inspections_) {
+      // A container holds one directory, although links can lead from several roots to its parent.
+      std::set<std::filesystem::path> container_paths;
+      for (const pb::ExportPath& directory : get_export_result(outcome).directories()) {
+        const std::filesystem::path path = storage::make_generation_path(directory.absolute(), generation_.id());
+        if (!container_paths.insert(path.parent_path()).second) continue;
+        *paths_[worker].Add() = path;
+        stored_paths.insert(
+            storage::make_generation_path(get_stored_path(directory, request_.directory()), generation_.id()));
       }
     }
+    require_directory();
+    generation_.mutable_paths()->Assign(stored_paths.begin(), stored_paths.end());
+    generation_.set_attempt(registry_.commit_attempt(context_.get_job_id(), generation_));
+    task_ = {};
+  }
+
+  // An empty dataset has no file whose write would fail.
+  void require_directory() const {
+    if (std::ranges::any_of(participants_, [this](const std::string& name) { return !paths_.at(name).empty(); }))
+      return;
+    throw Error(ErrorCode::kFailed, "no worker can write directory={} below any of its export_roots: {}",
+                request_.directory(), skip_reason_);
+  }
+
+  void write_files(const TaskOutcomes& /*outcomes*/) {
+    require_directory();
     run_step(pb::ExportTask::write, &ExportJob::check_files);
   }
 
@@ -161,68 +260,85 @@ class ExportJob final : public Job {
       const pb::DatasetTaskResult& result = outcome.report.dataset_result();
       for (const pb::SectionResult& section : result.sections()) tally += record::Tally::from_message(section.tally());
       file_count += result.sections_size();
-      written_paths_[worker] = result.export_paths();
+      written_paths_[worker] = result.export_().written_paths();
     }
     const pb::DatasetHeader& header = dataset_->header();
     compare_tallies("the export", tally, "dataset " + header.name(), record::Tally::from_message(header.tally()),
                     header.has_checksum());
     pb::ExportMarker& marker = *task_.mutable_marker();
+    marker.set_format_version(kMarkerFormatVersion);
+    marker.set_job_id(record_.status().job_id());
+    marker.set_requested_job_id(context_.get_requested_job_id());
+    marker.set_attempt(generation_.attempt());
     marker.set_dataset(header.name());
     marker.set_record_size(header.record_size());
     marker.set_record_count(tally.record_count);
     marker.set_checksum(tally.format_checksum());
     marker.set_file_count(file_count);
-    ledger_.begin_publication(context_.get_job_id());
-    run_step(pb::ExportTask::retire, &ExportJob::publish_files);
+    run_step(pb::ExportTask::seal, &ExportJob::publish_directories);
   }
 
-  void publish_files(const TaskOutcomes& /*outcomes*/) { run_step(pb::ExportTask::publish, &ExportJob::write_markers); }
-
-  void write_markers(const TaskOutcomes& /*outcomes*/) { run_step(pb::ExportTask::complete, &ExportJob::finish); }
-
-  void finish(const TaskOutcomes& outcomes) {
-    // An empty dataset has no file whose write would have failed.
-    const auto has_marker = [](const TaskOutcomes::value_type& entry) {
-      return !entry.second.report.dataset_result().export_ids().empty();
-    };
-    if (std::ranges::none_of(outcomes, has_marker)) {
-      throw Error(ErrorCode::kFailed, "no worker can write directory={} below any of its export_roots",
-                  task_.directory());
+  void publish_directories(const TaskOutcomes& /*outcomes*/) {
+    for (const SelectedExport& selected : replaced_exports_) {
+      if (selected.is_plain() && !selected.directories.empty())
+        task_.add_plain_export_ids(selected.directories.begin()->second->export_id());
     }
-    const std::set<std::string> holders =
-        ledger_.get_holders().list_uninspected_holders(task_, list_completed_workers(outcomes));
-    if (!holders.empty()) {
-      context_.add_event("export_kept", fmt::format("an older export in directory={} lies only on workers [{}], which "
-                                                    "keep it until the next --replace or unexport",
-                                                    task_.directory(), fmt::join(holders, ", ")));
+    run_step(pb::ExportTask::publish, &ExportJob::commit_generation);
+  }
+
+  void commit_generation(const TaskOutcomes& outcomes) {
+    require_directory();
+    std::map<std::uint64_t, std::set<std::string>> workers_by_part_id;
+    for (const auto& [worker, outcome] : outcomes) {
+      for (const std::uint64_t part_id : get_export_result(outcome).part_ids())
+        workers_by_part_id[part_id].insert(worker);
     }
-    ledger_.stage_success(context_.get_job_id(), list_completed_workers(outcomes), inspected_parts_);
-    ledger_.set_marker_ctimes(list_marker_ctimes(outcomes));
-    ledger_.get_holders().stage_export(task_, list_export_parts(outcomes));
+    std::set<std::set<std::string>> groups;
+    for (const auto& [part_id, workers] : workers_by_part_id) {
+      if (groups.insert(workers).second)
+        generation_.add_holders()->mutable_workers()->Assign(workers.begin(), workers.end());
+    }
+    const std::set<std::string> workers = list_completed_workers(inspections_);
+    if (const std::set<std::string> holders = list_keeping_holders(replaced_exports_, workers); !holders.empty()) {
+      context_.add_event("export_kept", fmt::format("workers [{}] keep their parts of the export of an earlier release "
+                                                    "in directory={} until the next --replace or unexport",
+                                                    fmt::join(holders, ", "), request_.directory()));
+    }
+    stage_export_removals(registry_, replaced_exports_, workers);
+    registry_.stage_publication(generation_);
     context_.succeed();
   }
 
+  using Paths = google::protobuf::RepeatedPtrField<std::string>;
+
   JobContext& context_;
-  ExportLedger& ledger_;
+  ClusterState& cluster_;
+  ExportRegistry& registry_ = cluster_.exports;
+  const pb::JobRecord& record_;
+  const pb::ExportRequest request_ = record_.status().request().export_();
   ManifestPointer dataset_;
   TaskGroup tasks_;
   RetryBudget retries_;
   std::map<std::string, int> loss_counts_;
   std::set<std::string> failed_writers_;
+  // The latest one.
+  std::string skip_reason_;
   // The rest describes the current attempt. This is what the tasks of all participants have in common.
   pb::ExportTask task_;
-  RemovedExportsByWorker removed_exports_;
-  ExportParts inspected_parts_;
   std::vector<std::string> participants_;
   std::map<std::string, std::vector<pb::Section>> assignment_;
-  std::map<std::string, google::protobuf::RepeatedPtrField<std::string>> written_paths_;
+  TaskOutcomes inspections_;
+  std::vector<SelectedExport> replaced_exports_;
+  pb::ExportGeneration generation_;
+  // By worker: the generation's directories that it can still use, and the files that it has written.
+  std::map<std::string, Paths> paths_;
+  std::map<std::string, Paths> written_paths_;
 };
 
 }  // namespace
 
-std::unique_ptr<Job> create_export_job(const pb::ExportRequest& request, const std::string& base_job_id,
-                                       JobContext& context, ExportLedger& ledger) {
-  return std::make_unique<ExportJob>(request, base_job_id, context, ledger);
+std::unique_ptr<Job> create_export_job(JobContext& context, ClusterState& cluster, const pb::JobRecord& record) {
+  return std::make_unique<ExportJob>(context, cluster, record);
 }
 
 }  // namespace pipesort::coordinator

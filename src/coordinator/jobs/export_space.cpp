@@ -20,7 +20,7 @@ ExportSpacePlan plan_export_space(const JobContext& context,
     // Available bytes and ID.
     std::vector<std::pair<std::uint64_t, std::uint64_t>> file_systems;
     std::uint64_t available_bytes = 0;
-    for (const auto& [id, byte_count] : inspections.at(name).report.dataset_result().export_available_bytes()) {
+    for (const auto& [id, byte_count] : inspections.at(name).report.dataset_result().export_().available_bytes()) {
       std::uint64_t reserved_bytes = planned_bytes[{worker.host, id}];
       if (const std::size_t index = find_disk_index(id); subtracts_reservations && index < worker.disks.size()) {
         reserved_bytes +=

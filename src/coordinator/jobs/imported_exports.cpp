@@ -4,9 +4,9 @@
 
 #include <filesystem>
 
-#include "coordinator/core/export_ledger.h"
 #include "coordinator/jobs/import_listing.h"
 #include "storage/files/export_file_name.h"
+#include "storage/files/export_generation_path.h"
 #include "util/request_lists.h"
 
 namespace pipesort::coordinator {
@@ -102,13 +102,11 @@ void refuse_partial_exports(const std::vector<std::string>& globs, const TaskOut
 
 std::optional<FileOfExport> find_file_of_exports(const TaskOutcomes& outcomes,
                                                  const std::set<std::uint64_t>& export_ids,
-                                                 const std::set<std::uint64_t>& removed_part_ids) {
+                                                 const std::set<std::uint64_t>& /*removed_part_ids*/) {
   for (const auto& [worker, outcome] : outcomes) {
     for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
-      const std::uint64_t export_id =
-          listed.is_export_copy() ? get_id_of_copies(listed.export_id()) : listed.export_id();
-      if (export_ids.contains(export_id) && !removed_part_ids.contains(listed.export_part_id()))
-        return FileOfExport{export_id, listed.export_part_id(), describe_listed_file(worker, listed)};
+      const std::uint64_t export_id = storage::find_generation_id(listed.file().path()).value_or(0);
+      if (export_ids.contains(export_id)) return FileOfExport{export_id, 0, describe_listed_file(worker, listed)};
     }
   }
   return std::nullopt;

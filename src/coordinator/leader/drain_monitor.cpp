@@ -1,6 +1,9 @@
 #include "coordinator/leader/drain_monitor.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "util/utf8.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -11,15 +14,16 @@ constexpr double kListingIntervalSeconds = 2;
 }  // namespace
 
 void DrainMonitor::handle_tick() {
+  cluster_.export_collector.handle_tick();
   const WorkerMap& workers = cluster_.membership.get_workers();
   std::erase_if(earlier_job_ids_, [&](const auto& entry) {
     return !workers.contains(entry.first) || !workers.at(entry.first).is_draining;
   });
   for (const auto& [name, worker] : workers) {
     if (worker.is_draining) earlier_job_ids_.insert_or_assign(name, list_remaining_jobs(name));
-    if (has_current_listing(name)) cluster_.exports.set_remaining_exports(name, list_remaining_exports(name));
     const bool has_no_exports = worker.is_draining && has_current_listing(name) && list_remaining_exports(name).empty();
-    if (has_no_exports) cluster_.exports.get_holders().stage_worker_release(name);
+    if (has_no_exports && !std::exchange(listings_.at(name).is_released, true))
+      cluster_.exports.stage_worker_release(name);
     // A task may be changing its exports.
     if (!worker.is_draining || !worker.is_live || cluster_.tasks.has_tasks(name)) continue;
     if (has_no_exports) continue;
@@ -57,46 +61,53 @@ std::set<std::string> DrainMonitor::list_remaining_jobs(const std::string& worke
 
 void DrainMonitor::request_listing(const std::string& worker) {
   Listing& listing = listings_[worker];
-  const std::optional<std::uint64_t> attempt = cluster_.exports.find_settled_attempt();
-  if (!attempt || listing.task_id || cluster_.term.get_seconds() < listing.next_start_seconds) return;
+  const std::optional<std::uint64_t> version = cluster_.exports.find_settled_version();
+  if (!version || listing.task_id || cluster_.term.get_seconds() < listing.next_start_seconds) return;
   listing.next_start_seconds = cluster_.term.get_seconds() + kListingIntervalSeconds;
   pb::TaskSpec spec;
-  *spec.mutable_dataset()->mutable_export_() = make_export_search(pb::ExportTask::list);
-  const auto handle_report = [this, &listing, attempt](const pb::TaskReport& report) {
+  pb::ExportTask& task = *spec.mutable_dataset()->mutable_export_();
+  task.set_step(pb::ExportTask::list);
+  task.set_is_unexport(true);
+  task.set_directory(".");
+  task.set_max_unix_ms(INT64_MAX);
+  const auto handle_report = [this, &listing, version](const pb::TaskReport& report) {
     if (report.state() == pb::TaskReport::running) return;
     cluster_.tasks.release_task(report.task_id());
     listing.task_id.reset();
     if (report.state() != pb::TaskReport::succeeded) return;
-    const auto& exports = report.dataset_result().held_exports();
-    listing.directories_by_hash = {exports.begin(), exports.end()};
-    const auto& reasons = report.dataset_result().export_skip_reasons();
-    listing.skip_reasons = {reasons.begin(), reasons.end()};
-    listing.attempt = attempt;
+    const pb::ExportResult& result = report.dataset_result().export_();
+    listing.directories_by_part_id.clear();
+    for (const pb::FoundExport& found : result.exports()) {
+      const pb::ExportGeneration* generation = cluster_.exports.find_generation(found);
+      if (found.part_id() != 0 && (generation == nullptr || is_live_generation(*generation)))
+        listing.directories_by_part_id[found.part_id()] = replace_invalid_utf8(found.name());
+    }
+    listing.skip_reasons = {result.skip_reasons().begin(), result.skip_reasons().end()};
+    listing.version = version;
+    listing.is_released = false;
   };
   listing.task_id =
       cluster_.tasks.start_task(cluster_.term.environment.generate_id(), worker, std::move(spec), handle_report);
 }
 
 void DrainMonitor::discard_listing(const std::string& worker) {
-  const WorkerMap& workers = cluster_.membership.get_workers();
-  if (!workers.contains(worker) || !workers.at(worker).is_draining) cluster_.exports.set_remaining_exports(worker, {});
-  if (!workers.contains(worker)) cluster_.exports.get_holders().stage_worker_release(worker);
+  if (!cluster_.membership.get_workers().contains(worker)) cluster_.exports.stage_worker_release(worker);
   if (const auto discarded = listings_.extract(worker))
     cluster_.tasks.release_task(discarded.mapped().task_id.value_or(0));
 }
 
 bool DrainMonitor::has_current_listing(const std::string& worker) const {
-  const std::optional<std::uint64_t> attempt = cluster_.exports.find_settled_attempt();
-  return attempt && listings_.contains(worker) && listings_.at(worker).attempt == attempt;
+  const std::optional<std::uint64_t> version = cluster_.exports.find_settled_version();
+  return version && listings_.contains(worker) && listings_.at(worker).version == version;
 }
 
 std::set<std::string> DrainMonitor::list_remaining_exports(const std::string& worker) const {
   std::set<std::string> directories;
   if (!listings_.contains(worker) || !cluster_.membership.get_workers().at(worker).is_draining) return directories;
-  for (const auto& held : listings_.at(worker).directories_by_hash) {
+  for (const auto& held : listings_.at(worker).directories_by_part_id) {
     const bool is_shared = std::ranges::any_of(listings_, [&](const auto& other) {
       return !cluster_.membership.get_workers().at(other.first).is_draining &&
-             other.second.directories_by_hash.contains(held.first);
+             other.second.directories_by_part_id.contains(held.first);
     });
     if (!is_shared) directories.insert(held.second);
   }
@@ -126,9 +137,8 @@ void DrainMonitor::fill_node_status(const WorkerInfo& worker, pb::NodeStatus& st
 }
 
 void DrainMonitor::refuse_remaining_exports(const std::string& worker) const {
-  std::set<std::string> exports =
-      has_current_listing(worker) ? list_remaining_exports(worker) : cluster_.exports.get_remaining_exports(worker);
-  if (exports.empty()) exports = cluster_.exports.get_holders().list_exclusive_exports(worker);
+  std::set<std::string> exports = cluster_.exports.list_exclusive_exports(worker);
+  if (has_current_listing(worker)) exports.merge(list_remaining_exports(worker));
   if (exports.empty()) return;
   throw RefusedError(
       "worker {0} holds a part of the exports [{1}]: start it and run `nodes retire {0}`, or pass --force to give up "

@@ -9,7 +9,8 @@
 
 namespace pipesort::coordinator {
 
-// Finds the records that draining workers still hold. Users can move and delete exports, so it asks the workers.
+// Finds the records that draining workers still hold. It asks the workers, because the catalog does not list
+// every export, and users can delete them.
 class DrainMonitor {
  public:
   DrainMonitor(ClusterState& cluster, const JobQueue& queue) : cluster_(cluster), queue_(queue) {}
@@ -20,7 +21,7 @@ class DrainMonitor {
 
   // Sets the state and the remaining datasets, jobs and exports of a draining worker.
   void fill_node_status(const WorkerInfo& worker, pb::NodeStatus& status) const;
-  // Throws RefusedError if the worker held a part of an export when it was last asked, or has written one since.
+  // Throws RefusedError if the catalog or the worker's listing shows a part of an export that only it has.
   void refuse_remaining_exports(const std::string& worker) const;
   // Throws RefusedError if the worker is down, and a dataset that lists it is unavailable or still being checked.
   void refuse_unavailable_datasets(const std::string& worker) const;
@@ -29,11 +30,13 @@ class DrainMonitor {
   struct Listing {
     std::optional<TaskId> task_id;
     double next_start_seconds = 0;
-    // ExportLedger::find_settled_attempt() when `directories_by_hash` was requested.
-    std::optional<std::uint64_t> attempt;
-    std::map<std::uint64_t, std::string> directories_by_hash;
+    // ExportRegistry::find_settled_version() when `directories_by_part_id` was requested.
+    std::optional<std::uint64_t> version;
+    std::map<std::uint64_t, std::string> directories_by_part_id;
     // One for each root or directory that could not be read.
     std::set<std::string> skip_reasons;
+    // The catalog no longer names the worker as the holder of an export.
+    bool is_released = false;
   };
 
   // Returns the unfinished jobs that have begun to write a dataset, and the repairs in a step that writes files.

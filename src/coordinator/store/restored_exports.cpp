@@ -1,30 +1,37 @@
 #include "coordinator/store/restored_exports.h"
 
-#include <algorithm>
-
 #include "coordinator/store/catalog.h"
 
 namespace pipesort::coordinator {
+namespace {
+
+void edit_generations(catalog::CatalogEntries& entries, const std::function<void(pb::ExportGeneration&)>& edit) {
+  for (auto& entry : entries) {
+    if (!entry.first.starts_with(kExportPrefix)) continue;
+    auto generation = parse_catalog_entry<pb::ExportGeneration>(entry);
+    edit(generation);
+    entry.second = generation.SerializeAsString();
+  }
+}
+
+}  // namespace
 
 void renew_export_records(catalog::CatalogEntries& entries, std::int64_t min_outdated_revision) {
+  edit_generations(entries, [&](pb::ExportGeneration& generation) {
+    if (generation.state() == pb::ExportGeneration::writing || generation.is_provisional() ||
+        generation.leader_revision() >= min_outdated_revision) {
+      generation.set_state(pb::ExportGeneration::published);
+    }
+  });
   if (const auto entry = entries.find(kExportLedgerKey); entry != entries.end()) {
-    auto ledger = parse_catalog_entry<pb::ExportLedgerRecord>(*entry);
-    auto& cleanups = *ledger.mutable_cleanups();
-    const auto may_be_outdated = [&](const pb::ExportCleanup& cleanup) {
-      return !cleanup.has_job_ended() || cleanup.has_ended_before_registration() ||
-             cleanup.leader_revision() >= min_outdated_revision;
-    };
-    cleanups.erase(std::remove_if(cleanups.begin(), cleanups.end(), may_be_outdated), cleanups.end());
-    entry->second = ledger.SerializeAsString();
+    pb::ExportJobs jobs;
+    jobs.set_last_attempt(parse_catalog_entry<pb::ExportJobs>(*entry).last_attempt());
+    entry->second = jobs.SerializeAsString();
   }
 }
 
 void clear_export_revisions(catalog::CatalogEntries& entries) {
-  if (const auto entry = entries.find(kExportLedgerKey); entry != entries.end()) {
-    auto ledger = parse_catalog_entry<pb::ExportLedgerRecord>(*entry);
-    for (pb::ExportCleanup& cleanup : *ledger.mutable_cleanups()) cleanup.clear_leader_revision();
-    entry->second = ledger.SerializeAsString();
-  }
+  edit_generations(entries, &pb::ExportGeneration::clear_leader_revision);
 }
 
 }  // namespace pipesort::coordinator

@@ -23,9 +23,7 @@ void validate_worker_path(std::string_view parameter, const std::string& path) {
                             path.size());
   }
   if (const std::size_t index = path.find("://"); index != std::string::npos && index < path.find('/')) {
-    throw InvalidInputError(
-        "{}={} is a URL, expected a path below the workers' roots; mount remote storage there to use it", parameter,
-        path);
+    throw InvalidInputError("{}={} is a URL, expected a path below the workers' roots", parameter, path);
   }
   for (const std::filesystem::path& component : std::filesystem::path(path)) {
     if (component == "..") throw InvalidInputError("{}={} must not have a '..' component", parameter, path);

@@ -6,29 +6,12 @@
 #include "io/small_file.h"
 #include "storage/files/export_file_name.h"
 #include "util/fingerprint.h"
-#include "util/hex.h"
 #include "util/json.h"
-#include "util/random_id.h"
 
 namespace pipesort::worker {
 namespace {
 
-constexpr std::size_t kAttemptDigitCount = 16;
-
-// Returns nothing unless `name` begins with `prefix` and an attempt.
-std::optional<std::uint64_t> parse_attempt(std::string_view prefix, std::string_view name) {
-  if (!name.starts_with(prefix)) return std::nullopt;
-  return parse_hex_number(name.substr(prefix.size(), kAttemptDigitCount));
-}
-
-}  // namespace
-
-std::optional<std::uint64_t> parse_staging_name(std::string_view name) { return parse_attempt(kStagingPrefix, name); }
-std::optional<std::uint64_t> parse_backup_name(std::string_view name) { return parse_attempt(kBackupPrefix, name); }
-
-std::string make_backup_name(std::uint64_t attempt) { return fmt::format("{}{}", kBackupPrefix, format_id(attempt)); }
-
-std::optional<pb::ExportMarker> read_marker(const std::filesystem::path& path) {
+std::optional<pb::ExportMarker> read_export_marker(const std::filesystem::path& path) {
   if (const mode_t type = io::get_entry_type(path); type != 0 && type != S_IFREG) return pb::ExportMarker();
   try {
     const std::optional<std::string> text = io::read_small_file_if_present(path);
@@ -48,6 +31,8 @@ std::optional<pb::ExportMarker> read_marker(const std::filesystem::path& path) {
   }
 }
 
+}  // namespace
+
 // The markers of release 0.2.0 have no attempt.
 std::uint64_t get_export_id(const pb::ExportMarker& marker) {
   return marker.attempt() > 0 ? marker.attempt() : compute_fingerprint(marker.job_id() + marker.checksum()) | 1;
@@ -66,9 +51,9 @@ bool CurrentMarker::owns_file(const std::string& file_name) const {
 }
 
 std::optional<CurrentMarker> find_current_marker(const std::filesystem::path& directory) {
-  // A worker that shares the directory may be replacing either marker with the other. It writes the new one first.
-  for (const char* name : {kCompleteMarkerName, kIncompleteMarkerName, kCompleteMarkerName}) {
-    if (std::optional<pb::ExportMarker> marker = read_marker(directory / name)) {
+  // A worker that shares the directory may be renaming the first to the second.
+  for (const char* name : {kCompleteMarkerName, kIncompleteMarkerName}) {
+    if (std::optional<pb::ExportMarker> marker = read_export_marker(directory / name)) {
       return CurrentMarker{name, *std::move(marker)};
     }
   }

@@ -3,36 +3,25 @@
 #include <filesystem>
 #include <optional>
 #include <string>
-#include <vector>
 
-#include "proto/dataset_tasks.pb.h"
+#include "proto/export.pb.h"
 
-// The markers and hidden entries of an export directory. Functions throw IoError, and are thread-safe.
+// The marker of an export directory. Functions throw IoError, and are thread-safe.
 namespace pipesort::worker {
 
 inline constexpr const char* kIncompleteMarkerName = "_INCOMPLETE";
 inline constexpr const char* kCompleteMarkerName = "_SUCCESS";
-inline constexpr std::string_view kStagingPrefix = ".attempt-";
-inline constexpr std::string_view kBackupPrefix = ".replaced-";
-
-// These return the attempt in the name of a staging directory or a backup, or nothing for any other name.
-std::optional<std::uint64_t> parse_staging_name(std::string_view name);
-std::optional<std::uint64_t> parse_backup_name(std::string_view name);
-
-std::string make_backup_name(std::uint64_t attempt);
-
-// Returns nothing for a missing marker. That of another program has no fields. The lists of names are sorted.
-std::optional<pb::ExportMarker> read_marker(const std::filesystem::path& path);
 
 // Returns a nonzero value that all markers of one export share, under any name of its directory.
 std::uint64_t get_export_id(const pb::ExportMarker& marker);
 
-// Returns a value that tells the directories of one export apart, unless they have no files.
+// Returns a value that tells the directories of one export apart, or zero if `marker` lists no files.
 std::uint64_t get_export_part_id(const pb::ExportMarker& marker);
 
 // The marker that describes the files of a directory.
 struct CurrentMarker {
   const char* name = nullptr;
+  // That of another program has no fields. The lists of names are sorted.
   pb::ExportMarker content;
 
   bool is_complete() const { return std::string_view(name) == kCompleteMarkerName; }

@@ -4,7 +4,6 @@
 
 #include "io/paths.h"
 #include "storage/files/export_file_name.h"
-#include "worker/tasks/export_identity.h"
 
 namespace pipesort::worker {
 
@@ -13,17 +12,15 @@ void ExportRecognizer::set_export_ids(pb::ListedFile& listed) {
   if (!storage::is_export_file_name(path.filename().native())) return;
   if (std::exchange(directory_, path.parent_path()) != path.parent_path()) {
     marker_ = find_current_marker(directory_);
-    // The file may have been reached through a symbolic link, or a replacement may have begun since the walk.
+    // The file may have been reached through a symbolic link, or a removal may have begun since the walk.
     if (marker_ && !marker_->is_complete()) {
       throw InvalidInputError("input file {:?} is unfinished: its directory has {}", path.string(), marker_->name);
     }
     if (marker_) record_marker(*marker_);
-    is_copy_ = marker_ && is_proven_copy(directory_, marker_->content);
   }
   if (!marker_ || !marker_->owns_file(path.filename())) return;
   listed.set_export_id(get_export_id(marker_->content));
   listed.set_export_part_id(get_export_part_id(marker_->content));
-  listed.set_is_export_copy(is_copy_);
 }
 
 void ExportRecognizer::record_marker(const CurrentMarker& marker) {

@@ -22,7 +22,6 @@ class ExportRecognizer {
 
   std::filesystem::path directory_;
   std::optional<CurrentMarker> marker_;
-  bool is_copy_ = false;
   pb::DatasetTaskResult result_;
 };
 

@@ -1,14 +1,18 @@
-
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "io/disk/disk_set.h"
 #include "io/file_system.h"
 #include "io/paths.h"
+#include "storage/files/export_generation_path.h"
 #include "storage/files/file_store.h"
 #include "storage/files/root_calls.h"
+#include "util/logging.h"
 #include "util/utf8.h"
-#include "worker/tasks/export_identity.h"
-#include "worker/tasks/export_search.h"
+#include "worker/tasks/export_directory.h"
+#include "worker/tasks/export_generation.h"
+#include "worker/tasks/export_listing.h"
 #include "worker/tasks/export_writer.h"
 #include "worker/tasks/root_disks.h"
 
@@ -16,6 +20,8 @@ namespace pipesort::worker {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr int kMaxRemovalPassCount = 4;
 
 // A missing root outside the disk directories may be on an unmounted disk. Creating it would fill the file system of
 // the mount point.
@@ -35,23 +41,8 @@ bool is_root_usable(const io::DiskSet& disks, const storage::RootCalls& calls, c
   return file_system_id && (has_usable_disk || !has_failed_disk) && find_failed_disk_of_root(disks, root) == nullptr;
 }
 
-pb::DatasetTaskResult make_skip_result(const std::string& reason) {
-  pb::DatasetTaskResult result;
-  result.add_export_skip_reasons(replace_invalid_utf8(reason));
-  return result;
-}
-
-struct DirectorySpace {
-  std::uint64_t file_system_id = 0;
-  std::uint64_t available_bytes = 0;
-  std::uint64_t reclaimable_bytes = 0;
-};
-
-// Returns nothing if the file system reports no size. The directory need not exist.
-std::optional<DirectorySpace> measure_space(const ExportDirectory& directory) {
-  // First, so that no file is missed that a cleanup removes meanwhile.
-  const std::uint64_t reclaimable_bytes = directory.count_reclaimable_bytes();
-  fs::path path = directory.get_path();
+// Returns the ID and the available bytes of the file system, or nothing if it reports no size. `path` need not exist.
+std::optional<std::pair<std::uint64_t, std::uint64_t>> measure_space(fs::path path) {
   struct stat status {};
   while (io::get_file_system().stat(path, status) != 0) {
     if (errno != ENOENT) return std::nullopt;
@@ -59,277 +50,286 @@ std::optional<DirectorySpace> measure_space(const ExportDirectory& directory) {
   }
   const io::SpaceBytes space = io::get_space_bytes(path);
   if (space.total == 0) return std::nullopt;
-  return DirectorySpace{io::convert_status(status).file_system_id, space.available, reclaimable_bytes};
+  return std::pair(io::convert_status(status).file_system_id, space.available);
 }
 
-// Runs one step of an export on all directories of this worker. Its system calls run on the queues of the roots, in
+// Throws RefusedError unless an export may put its link at `path`.
+void require_replaceable_path(const fs::path& path, const PathList& roots) {
+  struct statx status {};
+  const bool is_mount_point = io::get_file_system().statx(path, STATX_TYPE, status) == 0 &&
+                              (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  if (is_mount_point || std::ranges::count(roots, path) > 0) {
+    throw RefusedError("export directory {} is {}, which cannot become a symbolic link; name a directory below it",
+                       path.string(), is_mount_point ? "a mount point" : "an export root");
+  }
+  if (const mode_t type = io::get_file_type(path); type != 0 && type != S_IFDIR) {
+    throw RefusedError("export directory {} exists, and is not a directory", path.string());
+  }
+  const fs::path generation_path = read_generation_link(path);
+  refuse_foreign_entries(generation_path.empty() ? path : generation_path, path);
+}
+
+void clean_generation(const fs::path& path, pb::ExportGeneration::State state) {
+  // The generation has been created under a path without links, so this one leads somewhere else.
+  if (io::resolve_existing_prefix(path.parent_path()) != path.parent_path()) return;
+  const GenerationDirectory generation(path);
+  if (state == pb::ExportGeneration::committed) generation.commit();
+  if (state == pb::ExportGeneration::abandoned) generation.roll_back();
+  if (state == pb::ExportGeneration::removed) generation.remove();
+}
+
+void remove_plain_export(const fs::path& path, const PathList& roots, const pb::ExportTask& task) {
+  if (io::get_entry_type(path) != S_IFDIR) return;
+  const std::optional<CurrentMarker> marker = find_current_marker(path);
+  if (!marker || std::ranges::count(task.plain_export_ids(), get_export_id(marker->content)) == 0) return;
+  remove_exported_files(path);
+  remove_export_marker(path);
+  // This keeps a directory that is not empty.
+  if (std::ranges::count(roots, path) == 0) io::get_file_system().rmdir(path);
+}
+
+// Runs one step of an export below all roots of this worker. Its system calls run on the queues of the roots, in
 // functions that own what they use.
 class ExportStep {
  public:
-  explicit ExportStep(TaskRun& run) : run_(run), task_(run.get_spec().export_()) {
-    const WorkerContext& context = run.get_context();
-    const bool is_unexport = task_.mode() == pb::ExportTask::unexport;
-    if (context.export_roots.empty() && !is_unexport) {
-      throw InvalidInputError("the worker's configuration has no export_roots");
+  explicit ExportStep(TaskRun& run) : run_(run), task_(run.get_spec().export_()) {}
+
+  void run(const std::stop_token& stop) {
+    check_roots();
+    run_step(stop);
+    pb::DatasetTaskResult result;
+    *result.mutable_export_() = std::move(result_);
+    run_.add_result(result);
+  }
+
+ private:
+  void run_step(const std::stop_token& stop) {
+    switch (task_.step()) {
+      case pb::ExportTask::inspect:
+      case pb::ExportTask::list:
+        run_cleanups();
+        return inspect_directories();
+      case pb::ExportTask::prepare:
+        return visit_paths([&](const fs::path& path) {
+          call_at_path(path, [path, stop] { GenerationDirectory(path).create(stop); });
+        });
+      case pb::ExportTask::write:
+        visit_paths([](const fs::path&) {});
+        return write_export_files(run_, calls_, {result_.paths().begin(), result_.paths().end()}, stop);
+      case pb::ExportTask::seal:
+        return visit_paths([this](const fs::path& path) {
+          call_at_path(path, [path, names = list_written_names(path)] { GenerationDirectory(path).seal(names); });
+        });
+      case pb::ExportTask::publish:
+        return visit_paths(std::bind_front(&ExportStep::publish_directory, this));
+      case pb::ExportTask::remove:
+        for (const auto& [path, reason] : run_cleanups()) record_skip(reason);
+        return visit_paths([this](const fs::path& path) {
+          remove_at_path(path, [path, roots = calls_.share_roots(), spec = run_.share_spec()] {
+            remove_plain_export(path, *roots, spec->export_());
+          });
+        });
+      default:
+        throw InvalidInputError("export has unknown step={}", static_cast<int>(task_.step()));
     }
-    PathList roots;
+  }
+
+  void check_roots() {
+    const WorkerContext& context = run_.get_context();
     for (const fs::path& root : context.export_roots) {
       try {
         if (!is_root_usable(*context.disks, calls_, root)) {
           throw IoError("{} is missing, or lies on a failed disk", root.string());
         }
         context.require_mounted_root(calls_, root);
-        // It throws for a root in which no name can be looked up.
-        if (const fs::path path = root / task_.directory(); storage::is_within_directory(path, root))
-          resolve_existing_prefix(path);
-        roots.push_back(root);
       } catch (const IoError& error) {
-        if (may_hold_directory(root)) record_skip(error.what());
+        root_failures_[root] = error.what();
       }
     }
-    const auto resolve_path = [this](const fs::path& path) { return resolve_existing_prefix(path); };
-    for (fs::path& path : resolve_export_directories(task_.directory(), context.export_roots, roots, resolve_path)) {
-      calls_.run(path, [path, all_roots = calls_.share_roots(), spec = run_.share_spec()] {
-        require_path_prefix(path / "", *all_roots, spec->export_().path_prefixes());
-      });
-      if (task_.step() == pb::ExportTask::inspect) record_resolved_directory(path);
-      if (is_unexport) {
-        add_exports(path);
-      } else {
-        directories_.emplace_back(std::move(path), task_, context.name);
+  }
+
+  // Throws IoError if `path` lies below an unusable root.
+  void require_usable_root(const fs::path& path) const {
+    const std::size_t index = calls_.find_root_index(path);
+    if (index == calls_.get_roots().size()) throw IoError("{} is not below an export root", path.string());
+    const auto failure = root_failures_.find(calls_.get_roots()[index]);
+    if (failure != root_failures_.end()) throw IoError("{}", failure->second);
+  }
+
+  // `path` has been resolved, and checked against the token's prefixes, so no link may appear in it.
+  template <typename Function>
+  std::invoke_result_t<Function> call_at_path(const fs::path& path, Function function) const {
+    return calls_.run(path, [function = std::move(function)] {
+      const io::ScopedSymlinkRefusal refusal(true);
+      return function();
+    });
+  }
+
+  // A worker that shares the root, or another task, can make a removal fail by getting ahead of it.
+  void remove_at_path(const fs::path& path, const std::function<void()>& remove) const {
+    for (int pass = 1;; ++pass) {
+      try {
+        return call_at_path(path, remove);
+      } catch (const IoError& error) {
+        if (pass == kMaxRemovalPassCount || dynamic_cast<const io::DiskFailedError*>(&error) != nullptr) throw;
       }
     }
-    if (task_.step() == pb::ExportTask::inspect && !is_unexport) refuse_later_removed_directories(roots);
   }
 
-  void run(const std::stop_token& stop) {
-    switch (task_.step()) {
-      case pb::ExportTask::inspect:
-        visit_directories(std::mem_fn(&ExportDirectory::inspect));
-        if (task_.mode() != pb::ExportTask::unexport) record_available_space();
-        return;
-      case pb::ExportTask::check:
-        return visit_directories(std::mem_fn(&ExportDirectory::list_completed_files));
-      case pb::ExportTask::prepare:
-        return visit_directories([stop](const ExportDirectory& directory) { directory.claim(stop); });
-      case pb::ExportTask::write:
-        return write_files(stop);
-      case pb::ExportTask::retire:
-        return retire_completed_exports();
-      case pb::ExportTask::publish:
-        return publish_files();
-      case pb::ExportTask::complete:
-        return write_markers();
-      case pb::ExportTask::revoke:
-        return clear_directories(&ExportDirectory::revoke, /*removes_directory=*/!task_.inspected_export_ids().empty());
-      case pb::ExportTask::remove:
-        return clear_directories(&ExportDirectory::remove, /*removes_directory=*/true);
-      case pb::ExportTask::discard:
-        return visit_directories(std::mem_fn(&ExportDirectory::remove_backups));
-      case pb::ExportTask::list:
-        // The constructor has listed them.
-        return;
-      default:
-        throw InvalidInputError("export has unknown step={}", static_cast<int>(task_.step()));
-    }
-  }
+  void record_skip(const std::string& reason) { result_.add_skip_reasons(replace_invalid_utf8(reason)); }
 
- private:
-  fs::path resolve_existing_prefix(const fs::path& path) const {
-    return calls_.run(path, [path] { return io::resolve_existing_prefix(path); });
-  }
-
-  // An absolute directory lies below only one root.
-  bool may_hold_directory(const fs::path& root) const {
-    const fs::path directory = task_.directory();
-    return directory.is_relative() || storage::is_within_directory(directory, root) ||
-           storage::is_within_directory(root, directory) ||
-           storage::is_within_directory(resolve_existing_prefix(directory), root);
-  }
-
-  void refuse_later_removed_directories(const PathList& roots) const {
-    const auto get_prefix = [](const ExportDirectory& directory) { return directory.get_path() / ""; };
-    for (const std::string& directory : task_.later_removed_directories()) {
-      for (const fs::path& root : roots) {
-        const fs::path removed_path =
-            calls_.run(root / directory, [path = root / directory] { return io::resolve_dangling_links(path); });
-        if (std::ranges::count(directories_, removed_path / "", get_prefix) > 0) {
-          throw RefusedError("an unexport that was submitted after this job has removed directory={} under the path {}",
-                             task_.directory(), directory);
+  // Returns the error of each generation's directory that remains.
+  std::map<fs::path, std::string> run_cleanups() {
+    std::map<fs::path, std::string> failures;
+    for (const pb::ExportGeneration& cleanup : task_.cleanups()) {
+      const std::size_t earlier_failure_count = failures.size();
+      for (const fs::path& path : list_generation_paths(cleanup)) {
+        try {
+          require_usable_root(path);
+          remove_at_path(path, [path, state = cleanup.state()] { clean_generation(path, state); });
+        } catch (const IoError& error) {
+          failures[path] = error.what();
         }
       }
+      if (failures.size() == earlier_failure_count) result_.add_cleaned_ids(cleanup.id());
     }
+    if (!failures.empty()) spdlog::warn("export_cleanup_failed error={}", quote_log_value(failures.begin()->second));
+    for (const auto& [path, reason] : failures) blocked_paths_[storage::strip_containers(path)] = reason;
+    return failures;
   }
 
-  void record_resolved_directory(const fs::path& path) {
-    pb::DatasetTaskResult result;
-    for (const fs::path& root : run_.get_context().export_roots) {
-      if (storage::is_within_directory(path, root))
-        result.add_resolved_export_directories(path.lexically_relative(root));
-    }
-    run_.add_result(result);
-  }
-
-  // Records nothing if the space of any directory is unknown.
-  void record_available_space() {
-    pb::DatasetTaskResult result;
-    auto& available_bytes = *result.mutable_export_available_bytes();
-    for (const ExportDirectory& directory : directories_) {
-      const std::optional<DirectorySpace> space = call_in_directory(directory, measure_space);
-      if (!space) return;
-      available_bytes.insert({space->file_system_id, space->available_bytes}).first->second += space->reclaimable_bytes;
-    }
-    run_.add_result(result);
-  }
-
-  void add_exports(const fs::path& directory) {
-    const FoundExports found = calls_.run(
-        directory, [directory, spec = run_.share_spec()] { return find_exports(directory, spec->export_()); });
-    if (!found.errors.empty()) record_skip(found.errors.front());
-    pb::DatasetTaskResult result;
-    for (const fs::path& path : found.directories) {
-      directories_.emplace_back(path, task_, run_.get_context().name);
-      result.add_export_paths(path.lexically_relative(directory));
-      if (task_.step() != pb::ExportTask::list) continue;
-      if (const std::optional<std::uint64_t> hash =
-              call_in_directory(directories_.back(), std::mem_fn(&ExportDirectory::hash_contents))) {
-        (*result.mutable_held_exports())[*hash] = replace_invalid_utf8(*result.export_paths().rbegin());
+  std::set<fs::path> list_generation_paths(const pb::ExportGeneration& generation) const {
+    std::set<fs::path> paths;
+    for (const std::string& path : generation.paths()) {
+      // An absolute path replaces the root.
+      for (const fs::path& root : calls_.get_roots()) {
+        if (storage::is_within_directory(root / path, root)) paths.insert(root / path);
       }
     }
-    run_.add_result(result);
-  }
-
-  void record_skip(const std::string& reason) { run_.add_result(make_skip_result(reason)); }
-
-  template <typename Function>
-  std::invoke_result_t<Function, const ExportDirectory&> call_in_directory(const ExportDirectory& directory,
-                                                                           Function function) const {
-    // The directory refers to the spec.
-    return calls_.run(directory.get_path(), [spec = run_.share_spec(), directory, function] {
-      const io::ScopedSymlinkRefusal refusal(directory.refuses_symlinks());
-      return function(directory);
-    });
-  }
-
-  // `action` returns nothing, or a part of the task's result.
-  template <typename Action>
-  void run_action(const ExportDirectory& directory, Action action) {
-    if constexpr (std::is_void_v<decltype(action(directory))>) {
-      call_in_directory(directory, action);
-    } else {
-      run_.add_result(call_in_directory(directory, action));
-    }
-  }
-
-  // Calls `action` for each directory. One in which a system call fails is left out, unless `is_required` holds for it.
-  template <typename Action, typename Predicate>
-  void visit_directories(Action action, Predicate is_required) {
-    std::erase_if(directories_, [&](const ExportDirectory& directory) {
-      std::string failure;
-      try {
-        run_action(directory, action);
-        return false;
-      } catch (const IoError& error) {
-        failure = error.what();
-      }
-      if (is_required(directory)) throw IoError("{}", failure);
-      record_skip(failure);
-      return true;
-    });
-  }
-
-  template <typename Action>
-  void visit_directories(Action action) {
-    visit_directories(action, [](const ExportDirectory&) { return false; });
-  }
-
-  static void require_claim(const ExportDirectory& directory) {
-    if (!directory.is_claimed()) throw IoError("export directory {} is not prepared", directory.get_path().string());
-  }
-
-  // A root that was missing in the step retire still has the files of the old export.
-  static void require_retirement(const ExportDirectory& directory) {
-    if (!directory.is_retired()) throw IoError("export directory {} has missed a step", directory.get_path().string());
-  }
-
-  static std::vector<fs::path> list_written_paths(const pb::ExportTask& task, const ExportDirectory& directory) {
-    std::vector<fs::path> paths(task.written_paths().begin(), task.written_paths().end());
-    std::erase_if(paths, [&](const fs::path& path) { return path.parent_path() != directory.get_path(); });
     return paths;
   }
 
-  bool has_written_files(const ExportDirectory& directory) const {
-    return !list_written_paths(task_, directory).empty();
+  fs::path resolve_path(const fs::path& path) const {
+    // An absolute path may enter a root through a link.
+    if (calls_.find_root_index(path) < calls_.get_roots().size()) require_usable_root(path);
+    return calls_.run(path, [path] { return resolve_export_path(path); });
   }
 
-  void require_written_files() const {
-    for (const fs::path path : task_.written_paths()) {
-      const bool is_usable = std::ranges::count(directories_, path.parent_path(), &ExportDirectory::get_path) > 0;
-      if (!is_usable || !calls_.run(path, [path] { return io::is_accessible(path); })) {
-        throw IoError("exported file {} has been lost", path.string());
-      }
+  // Returns the task's directory below each usable root, or itself if it is absolute.
+  PathList resolve_directories() {
+    const PathList& roots = calls_.get_roots();
+    if (roots.empty() && !task_.is_unexport()) {
+      throw InvalidInputError("the worker's configuration has no export_roots");
     }
-  }
-
-  void write_files(const std::stop_token& stop) {
-    visit_directories(require_claim);
-    for (const ExportDirectory& directory : directories_) {
-      run_action(directory, [](const ExportDirectory& claimed) {
-        if (!claimed.holds_confirmed_export()) claimed.remove_files();
-      });
-    }
-    write_export_files(run_, calls_, directories_, stop);
-  }
-
-  void retire_completed_exports() {
-    visit_directories(require_claim);
-    visit_directories(std::mem_fn(&ExportDirectory::retire), std::bind_front(&ExportStep::has_written_files, this));
-  }
-
-  void publish_files() {
-    visit_directories(require_retirement);
-    visit_directories([spec = run_.share_spec()](const ExportDirectory& directory) {
-      for (const fs::path& path : list_written_paths(spec->export_(), directory))
-        directory.publish_file(path.filename());
-      io::sync_directory(directory.get_path());
-    });
-    require_written_files();
-  }
-
-  void write_markers() {
-    visit_directories(require_retirement);
-    require_written_files();
-    visit_directories(std::mem_fn(&ExportDirectory::complete), std::bind_front(&ExportStep::has_written_files, this));
-  }
-
-  // Leaves later exports, those of other jobs, and foreign files. A directory has no marker yet if its worker was lost
-  // in the step prepare.
-  void clear_directories(void (ExportDirectory::*clear)() const, bool removes_directory) {
-    visit_directories([clear, removes_directory, roots = calls_.share_roots()](const ExportDirectory& directory) {
-      const fs::path& path = directory.get_path();
-      pb::DatasetTaskResult result;
+    PathList paths;
+    std::set<fs::path> requested_paths;
+    for (const fs::path& root : roots) {
+      if (!requested_paths.insert(root / task_.directory()).second) continue;
       try {
-        if (!io::is_present(path)) return result;
-        const std::optional<std::int64_t> earlier_ctime_ms = find_marker_ctime_ms(path);
-        (directory.*clear)();
-        if (const auto ctime_ms = find_marker_ctime_ms(path); ctime_ms && ctime_ms != earlier_ctime_ms)
-          result.add_export_marker_ctimes_ms(*ctime_ms);
-        // This keeps a directory that is not empty.
-        if (removes_directory && std::ranges::count(*roots, path) == 0) io::get_file_system().rmdir(path);
-      } catch (const SupersededError& error) {
-        // The later job may fail, and leave what this step is to remove. The ledger then repeats it.
-        if (!directory.is_permanently_superseded()) return make_skip_result(error.what());
-      } catch (const RefusedError&) {
-        // The contents are not this job's.
+        const fs::path path = resolve_path(root / task_.directory());
+        if (calls_.find_root_index(path) == roots.size()) {
+          throw InvalidInputError("directory={} is not below an export root of the worker, such as {}",
+                                  task_.directory(), roots.front().string());
+        }
+        if (storage::find_generation_id(path.native()) ||
+            path.filename().native().starts_with(storage::kContainerPrefix)) {
+          throw InvalidInputError("directory={} lies inside another export, or has a name that begins with {}",
+                                  task_.directory(), storage::kContainerPrefix);
+        }
+        require_usable_root(path);
+        if (std::ranges::count(paths, path) == 0) paths.push_back(path);
+      } catch (const IoError& error) {
+        record_skip(error.what());
       }
-      return result;
-    });
+    }
+    return paths;
+  }
+
+  PathList resolve_later_directories() const {
+    PathList paths;
+    for (const std::string& directory : task_.later_directories()) {
+      for (const fs::path& root : calls_.get_roots()) {
+        try {
+          paths.push_back(resolve_path(root / directory));
+        } catch (const IoError&) {
+          // This task cannot use that path either.
+        }
+      }
+    }
+    return paths;
+  }
+
+  void inspect_directories() {
+    const PathList later_paths = resolve_later_directories();
+    bool is_space_known = !task_.is_unexport();
+    for (const fs::path& path : resolve_directories()) {
+      if (!task_.has_max_unix_ms() && std::ranges::count(later_paths, path) > 0) {
+        throw RefusedError("a job that was submitted after this one has changed export directory {}", path.string());
+      }
+      try {
+        // A stale removal could otherwise take the link of the new generation.
+        if (!task_.is_unexport() && blocked_paths_.contains(path)) throw IoError("{}", blocked_paths_.at(path));
+        result_.MergeFrom(
+            call_at_path(path, [path, later_paths, roots = calls_.share_roots(), spec = run_.share_spec()] {
+              require_path_prefix(path / "", *roots, spec->export_().path_prefixes());
+              pb::ExportResult result = list_exports(path, *roots, spec->export_(), later_paths);
+              if (!spec->export_().is_unexport()) require_replaceable_path(path, *roots);
+              return result;
+            }));
+        const auto space =
+            is_space_known ? call_at_path(path, [path] { return measure_space(path.parent_path()); }) : std::nullopt;
+        is_space_known = space.has_value();
+        if (space) (*result_.mutable_available_bytes())[space->first] = space->second;
+        *result_.add_directories() = describe_export_path(path, calls_.get_roots());
+      } catch (const IoError& error) {
+        record_skip(error.what());
+      }
+    }
+    if (!is_space_known) result_.clear_available_bytes();
+  }
+
+  std::vector<std::string> list_written_names(const fs::path& directory) const {
+    std::vector<std::string> names;
+    for (const fs::path path : task_.written_paths()) {
+      if (path.parent_path() == directory) names.push_back(path.filename());
+    }
+    return names;
+  }
+
+  // Calls `action` for each of the task's paths. One at which a system call fails is skipped, unless it has files.
+  void visit_paths(const std::function<void(const fs::path&)>& action) {
+    for (const std::string& path : task_.paths()) {
+      try {
+        require_usable_root(path);
+        action(path);
+        result_.add_paths(path);
+      } catch (const IoError& error) {
+        if (!list_written_names(path).empty()) throw;
+        record_skip(error.what());
+      }
+    }
+  }
+
+  void publish_directory(const fs::path& path) {
+    const std::uint64_t part_id =
+        call_at_path(path, [path, names = list_written_names(path), spec = run_.share_spec()] {
+          for (const std::string& name : names) {
+            if (!io::is_present(path / name)) throw IoError("exported file {} has been lost", (path / name).string());
+          }
+          const auto& export_ids = spec->export_().plain_export_ids();
+          return GenerationDirectory(path).publish(spec->export_().marker(),
+                                                   std::set(export_ids.begin(), export_ids.end()));
+        });
+    if (part_id != 0) result_.add_part_ids(part_id);
   }
 
   TaskRun& run_;
   const pb::ExportTask& task_;
   const storage::RootCalls calls_{*run_.get_context().disks, run_.get_context().export_roots};
-  std::vector<ExportDirectory> directories_;
+  std::map<fs::path, std::string> root_failures_;
+  // The paths of the links whose cleanup has failed, each with the error.
+  std::map<fs::path, std::string> blocked_paths_;
+  pb::ExportResult result_;
 };
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "storage/files/manifest_layout.h"
 #include "storage/parity/sources.h"
 #include "util/logging.h"
+#include "worker/tasks/export_directory.h"
 #include "worker/tasks/plain_file_writer.h"
 
 namespace pipesort::worker {
@@ -20,7 +21,7 @@ constexpr std::uint64_t kMinPieceBytes = 4 * kMiB;
 
 // Is used by the thread of its disk only.
 struct Destination {
-  const ExportDirectory* directory = nullptr;
+  std::filesystem::path directory;
   std::uint32_t disk_index = 0;
   std::shared_ptr<io::CallQueue> calls;
   // Empty until a write fails.
@@ -72,7 +73,7 @@ DiskQueues<Piece*> assign_pieces(const pb::ExportTask& task, std::vector<Piece>&
 void write_piece(TaskRun& run, storage::PartitionReader::Options options, const std::shared_ptr<BufferPool>& pool,
                  const Piece& piece, const std::stop_token& stop) {
   const WorkerContext& context = run.get_context();
-  const ExportDirectory& directory = *piece.destination->directory;
+  const std::filesystem::path& directory = piece.destination->directory;
   const std::string name = storage::make_export_file_name(piece.section->partition_index(),
                                                           piece.section->first_record() + piece.first_record);
   options.parity = storage::create_parity_sources(context.storage, piece.section->parity_sources(),
@@ -80,8 +81,7 @@ void write_piece(TaskRun& run, storage::PartitionReader::Options options, const 
   options.first_record = piece.section->first_content_record() + piece.first_record;
   options.record_count = piece.record_count;
   PlainFileWriter writer(context.disks->get_disk(piece.destination->disk_index), piece.destination->calls, pool,
-                         directory.get_staging_path() / name, piece.record_count * options.record_size,
-                         directory.refuses_symlinks());
+                         directory / make_staged_name(name), piece.record_count * options.record_size);
   storage::PartitionReader reader(context.storage, options, piece.section->content(), run.get_spec().worker_addresses(),
                                   stop);
   record::Tally tally;
@@ -96,7 +96,7 @@ void write_piece(TaskRun& run, storage::PartitionReader::Options options, const 
   pb::SectionResult& entry = *result.add_sections();
   entry.set_index(piece.section->index());
   *entry.mutable_tally() = tally.to_message();
-  result.add_export_paths(directory.get_path() / name);
+  result.mutable_export_()->add_written_paths(directory / name);
   run.add_result(result);
 }
 
@@ -121,15 +121,14 @@ void write_pieces(TaskRun& run, const DiskQueues<Piece*>& queues, const std::sto
 
 }  // namespace
 
-void write_export_files(TaskRun& run, const storage::RootCalls& calls, const std::vector<ExportDirectory>& directories,
+void write_export_files(TaskRun& run, const storage::RootCalls& calls, const PathList& directories,
                         const std::stop_token& stop) {
   std::vector<Destination> destinations;
   destinations.reserve(directories.size());
-  for (const ExportDirectory& directory : directories) {
-    const std::filesystem::path& path = directory.get_path();
+  for (const std::filesystem::path& path : directories) {
     const io::FileStatus status = calls.run(path, [path] { return io::File::open_directory(path)->get_status(); });
     destinations.push_back(
-        {&directory, run.get_context().storage.store->find_disk_index(path, status), calls.get_queue(path)});
+        {path, run.get_context().storage.store->find_disk_index(path, status), calls.get_queue(path)});
   }
   std::vector<Piece> pieces = cut_pieces(run.get_spec(), std::max<std::size_t>(destinations.size(), 1));
   std::string last_failure = "each is missing or read-only, or lies on a failed disk";

@@ -28,14 +28,13 @@ std::shared_ptr<io::File> create_preallocated_file(const fs::path& path, std::ui
 }  // namespace
 
 PlainFileWriter::PlainFileWriter(io::Disk& disk, std::shared_ptr<io::CallQueue> calls, std::shared_ptr<BufferPool> pool,
-                                 fs::path path, std::uint64_t size, bool refuses_symlinks)
+                                 fs::path path, std::uint64_t size)
     : disk_(disk),
       calls_(std::move(calls)),
       pool_(std::move(pool)),
       path_(std::move(path)),
-      refuses_symlinks_(refuses_symlinks),
-      file_(calls_->run({.path = path_}, [queue = calls_, file_path = path_, size, refuses_symlinks] {
-        const io::ScopedSymlinkRefusal refusal(refuses_symlinks);
+      file_(calls_->run({.path = path_}, [queue = calls_, file_path = path_, size] {
+        const io::ScopedSymlinkRefusal refusal(true);
         return queue->adopt_file(create_preallocated_file(file_path, size));
       })) {}
 
@@ -44,8 +43,8 @@ PlainFileWriter::~PlainFileWriter() {
   const io::DiskFuture removal;
   calls_->submit(
       {.path = path_},
-      [path = path_, refuses_symlinks = refuses_symlinks_] {
-        const io::ScopedSymlinkRefusal refusal(refuses_symlinks);
+      [path = path_] {
+        const io::ScopedSymlinkRefusal refusal(true);
         io::remove_file(path);
       },
       removal.make_callback());
@@ -83,8 +82,8 @@ void PlainFileWriter::submit_buffer(const std::stop_token& stop) {
 void PlainFileWriter::finish(const std::stop_token& stop) {
   if (buffer_) submit_buffer(stop);
   for (const io::DiskFuture& write : writes_) write.wait(stop);
-  calls_->run({.path = path_}, [file = file_, size = submitted_bytes_, refuses_symlinks = refuses_symlinks_] {
-    const io::ScopedSymlinkRefusal refusal(refuses_symlinks);
+  calls_->run({.path = path_}, [file = file_, size = submitted_bytes_] {
+    const io::ScopedSymlinkRefusal refusal(true);
     file->truncate(size);
     // Consumers in the worker's group may read the file.
     if (io::get_file_system().chmod(file->get_path(), io::kPrivateFileMode | S_IRGRP) != 0) {

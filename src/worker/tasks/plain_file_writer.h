@@ -14,9 +14,9 @@ namespace pipesort::worker {
 class PlainFileWriter {
  public:
   // `calls` is the queue of the file's root. `pool` bounds the bytes in flight. `size` is the final size.
-  // `refuses_symlinks` is for io::ScopedSymlinkRefusal.
+  // `path` must be absolute, and have no symbolic links.
   PlainFileWriter(io::Disk& disk, std::shared_ptr<io::CallQueue> calls, std::shared_ptr<BufferPool> pool,
-                  std::filesystem::path path, std::uint64_t size, bool refuses_symlinks);
+                  std::filesystem::path path, std::uint64_t size);
   PlainFileWriter(const PlainFileWriter&) = delete;
   PlainFileWriter& operator=(const PlainFileWriter&) = delete;
   ~PlainFileWriter();
@@ -34,7 +34,6 @@ class PlainFileWriter {
   const std::shared_ptr<io::CallQueue> calls_;
   const std::shared_ptr<BufferPool> pool_;
   const std::filesystem::path path_;
-  const bool refuses_symlinks_;
   const std::shared_ptr<io::File> file_;
   // Partly filled, or empty.
   Buffer buffer_;

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "io/paths.h"
+#include "storage/files/export_generation_path.h"
 #include "storage/files/file_store.h"
 #include "storage/input_selection.h"
 #include "util/concurrency/wait.h"
@@ -393,15 +394,17 @@ bool is_below_roots(const fs::path& path, const PathList& roots) {
 }
 
 void require_path_prefix(const fs::path& resolved_path, const PathList& roots, const PathPrefixes& prefixes) {
+  if (prefixes.empty()) return;
+  const fs::path visible_path = storage::strip_containers(resolved_path);
   const auto is_prefix = [&](const std::string& prefix) {
     if (prefix.starts_with('/'))
-      return resolved_path.native().starts_with(OutsidePathResolver(roots).resolve_prefix(prefix));
+      return visible_path.native().starts_with(OutsidePathResolver(roots).resolve_prefix(prefix));
     return std::ranges::any_of(
-        roots, [&](const fs::path& root) { return resolved_path.native().starts_with((root / prefix).native()); });
+        roots, [&](const fs::path& root) { return visible_path.native().starts_with((root / prefix).native()); });
   };
-  if (prefixes.empty() || std::ranges::any_of(prefixes, is_prefix)) return;
+  if (std::ranges::any_of(prefixes, is_prefix)) return;
   throw RefusedError("a symbolic link leads to {:?}, but the client's token permits only the prefixes [{}]",
-                     resolved_path.string(), fmt::join(prefixes, ", "));
+                     visible_path.string(), fmt::join(prefixes, ", "));
 }
 
 std::vector<GlobMatch> match_glob(const std::string& pattern, const storage::RootCalls& calls,

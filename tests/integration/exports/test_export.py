@@ -1,5 +1,8 @@
 """`export` writes plain files on the nodes."""
 
+import os
+import re
+
 import pytest
 
 from harness.exports import list_export_directories, read_export
@@ -52,7 +55,7 @@ def test_interrupted_export_has_no_marker_and_is_completed_later(start_cluster, 
     cluster.throttle(2, 0, "500kB/s")
     cluster.run("export", "data", "night", "--job-id", "job", "--detach")
     cluster.wait_for_status("job", lambda status: status["phase"] == "write" and status["progress"] > 0, "it writes")
-    assert not any((directory / "_SUCCESS").exists() for directory in list_export_directories(cluster))
+    assert list_export_directories(cluster) == []
     if interruption == "cancel":
         cluster.run("cancel", "job")
         cluster.throttle(2, 0, "1GB/s")
@@ -61,5 +64,25 @@ def test_interrupted_export_has_no_marker_and_is_completed_later(start_cluster, 
     else:
         cluster.kill("worker", 2)
         cluster.run("wait", "job")
-        assert not (list_export_directories(cluster, node_pattern="2")[0] / "_SUCCESS").exists()
+        assert list_export_directories(cluster, node_pattern="2") == []
         assert_same_records(read_export(list_export_directories(cluster, node_pattern="[01]")), data)
+
+
+def test_directory_is_a_relative_link_to_a_generation(cluster):
+    cluster.run("generate", "data", "--records", 1000)
+    cluster.run("export", "data", "2027/night")
+    targets = {os.readlink(directory) for directory in list_export_directories(cluster, "2027/night")}
+    assert len(targets) == 1 and re.fullmatch(r"\.export-[0-9a-f]{16}/night", targets.pop())
+
+
+@pytest.mark.parametrize("directory", ["night/inner", ".export-name"])
+def test_directory_inside_a_generation_is_rejected(cluster, directory):
+    cluster.run("generate", "data", "--records", 1000)
+    cluster.run("export", "data", "night")
+    result = cluster.run("export", "data", directory, expected_exit_code=EXIT_INVALID_INPUT)
+    assert "inside another export" in result.stderr
+
+
+def test_export_root_itself_is_refused(cluster):
+    cluster.run("generate", "data", "--records", 1000)
+    assert "name a directory below it" in cluster.run("export", "data", ".", expected_exit_code=EXIT_REFUSED).stderr

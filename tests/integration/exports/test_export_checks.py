@@ -1,19 +1,26 @@
 """An export's space, age, identity and holders are checked against their current state."""
 
 import glob
-import json
 import os
 import shutil
 import stat
+import struct
 import subprocess
-from pathlib import Path
 
 import pytest
 
 from harness.disk_images import use_disk_images
-from harness.exports import list_export_directories, list_exported_files, read_export, restart_with_roots
-from harness.exports import export_one_file
-from harness.exports import count_started_tasks, read_markers, restart_with_permission_checks, wait_for_tasks
+from harness.exports import (
+    delete_export_directory,
+    export_one_file,
+    list_containers,
+    list_export_directories,
+    list_exported_files,
+    read_export,
+    restart_with_permission_checks,
+    restart_with_roots,
+    wait_for_cleanups,
+)
 from harness.program import BINARY, EXIT_FAILED, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
 from harness.stored_files import set_repair_delay
@@ -38,7 +45,7 @@ def test_export_writes_nothing_to_a_root_that_lacks_space(start_cluster, node_co
         (root / "filler").write_bytes(bytes(shutil.disk_usage(root).free - 1_000_000))
         if node_count == 1:
             assert "not enough space" in cluster.run("export", "data", "night", expected_exit_code=EXIT_REFUSED).stderr
-            assert not (root / "night").exists()
+            assert not list_containers(cluster)
         else:
             assert "task_retried" not in cluster.run_json("export", "data", "night")["counters"]
             assert list_exported_files([root / "night"]) == []
@@ -59,7 +66,7 @@ def test_new_export_is_not_old_after_a_clock_correction(cluster, monkeypatch):
     assert cluster.run_json("unexport", ".", "--older-than", "0s")["export_directories"] == ["night", "other"]
 
 
-def test_unexport_begins_no_removal_if_every_inspection_fails(start_cluster):
+def test_unexport_that_cannot_inspect_any_root_removes_nothing(start_cluster):
     cluster = start_cluster(nodes=1, disks=1)
     cluster.put_bytes("data", RECORDS)
     cluster.run("export", "data", "night")
@@ -67,31 +74,31 @@ def test_unexport_begins_no_removal_if_every_inspection_fails(start_cluster):
     root = cluster.list_disks(0)[0] / "export"
     root.chmod(0)
     try:
-        cluster.run("unexport", ".", "--older-than", "0s", "--job-id", "removal", expected_exit_code=EXIT_FAILED)
+        cluster.run("unexport", ".", "--older-than", "0s", expected_exit_code=EXIT_FAILED)
     finally:
         root.chmod(0o755)
-    assert count_started_tasks(cluster, 0, "removal") == 1
     assert cluster.run_json("unexport", ".", "--older-than", "0s")["export_directories"] == ["night"]
 
 
-def test_repeated_export_notices_a_file_of_an_older_export(cluster):
-    for name in ("old", "night"):
-        command = ["export", "data", name, "--job-id", name]
-        cluster.run(*command)
-    old_paths, new_paths = (list_exported_files(list_export_directories(cluster, name)) for name in ("old", "night"))
+@pytest.mark.parametrize("damage", [None, "overwrite", "truncation", "deletion", "unlinked_directory"])
+def test_retry_writes_the_export_again_only_if_it_is_damaged(cluster, damage):
+    command = ["export", "data", "night", "--job-id", "night", "--retry-failed"]
     cluster.run(*command)
-    new_paths[0].write_bytes(bytes(new_paths[0].stat().st_size))
-    shutil.copystat(old_paths[0], new_paths[0])
-    cluster.run(*command, expected_exit_code=EXIT_REFUSED)
-
-
-def test_repeated_export_accepts_an_export_that_tar_has_restored(cluster):
-    command = ["export", "data", "night", "--job-id", "night"]
+    directories = list_export_directories(cluster)
+    path = list_exported_files(directories)[0]
+    generation = path.parent.resolve()
+    if damage == "overwrite":
+        # The kernel's timestamps lag behind the clock.
+        while path.stat().st_mtime_ns <= (path.parent / "_SUCCESS").stat().st_mtime_ns:
+            path.write_bytes(bytes(path.stat().st_size))
+    elif damage == "truncation":
+        os.truncate(path, 100)
+        os.utime(path, (0, 0))
+    elif damage:
+        (path if damage == "deletion" else path.parent).unlink()
     cluster.run(*command)
-    for directory in list_export_directories(cluster):
-        subprocess.run(["tar", "-cf", "night.tar", "--remove-files", "night"], cwd=directory.parent, check=True)
-        subprocess.run(["tar", "-xf", "night.tar"], cwd=directory.parent, check=True)
-    cluster.run(*command)
+    assert (path.parent.resolve() == generation) == (damage is None)
+    assert_same_records(read_export(directories), RECORDS)
 
 
 def test_repeated_verify_fails_for_an_unavailable_dataset(cluster):
@@ -125,71 +132,23 @@ def test_export_that_waits_for_input_delays_no_other_export(cluster, is_absolute
     assert cluster.run_json("status", "waiting")["state"] == "queued"
 
 
-def test_export_stays_behind_a_waiting_export_whose_absolute_path_may_be_its_own(cluster):
+def test_waiting_export_does_not_undo_a_later_one_with_another_spelling(cluster):
     restart_with_roots(cluster, lambda _: [cluster.directory / "shared"])
     cluster.put_bytes("scratch", RECORDS[100:], "--replicas", 1)
     cluster.kill_workers_and_wait(2)
-    cluster.run("export", "scratch", cluster.directory / "shared/night", "--job-id", "first", "--detach")
+    cluster.run("export", "scratch", cluster.directory / "shared/night", "--replace", "--job-id", "first", "--detach")
     cluster.run("export", "data", "night", "--replace", "--job-id", "second", "--detach")
     cluster.start()
-    for job_id in ("first", "second"):
-        cluster.run("wait", job_id)
+    cluster.run("wait", "second")
+    assert cluster.run("wait", "first", expected_exit_code=None).exit_code in (0, EXIT_REFUSED)
     assert_same_records(read_export([cluster.directory / "shared/night"]), RECORDS)
-
-
-def start_worker_and_wait_for_removal(cluster, directory):
-    mtime_ns = directory.stat().st_mtime_ns
-    cluster.start()
-    wait_until(lambda: not directory.exists() or directory.stat().st_mtime_ns != mtime_ns, "the removal has begun")
-    wait_for_tasks(cluster, 2, "removal")
-
-
-@pytest.mark.parametrize("has_identity", [True, False], ids=["overwritten-in-place", "release-0.4.1"])
-def test_returning_worker_keeps_a_copy_with_the_identity_of_the_original(cluster, has_identity):
-    cluster.run("export", "data", "night")
-    directory = cluster.list_disks(2)[0] / "export/night"
-    backup = shutil.copytree(directory, cluster.directory / "backup")
-    cluster.kill_workers_and_wait(2)
-    cluster.run("unexport", "night", "--job-id", "removal")
-    if not has_identity:
-        marker = json.loads((backup / "_SUCCESS").read_text())
-        del marker["identity"]
-        (backup / "_SUCCESS").write_text(json.dumps(marker))
-        shutil.rmtree(directory)
-    shutil.copytree(backup, directory, dirs_exist_ok=True)
-    start_worker_and_wait_for_removal(cluster, directory)
-    assert list_exported_files([directory])
-    assert "export_kept" in Path(cluster.get_process("worker", 2)["log"]).read_text()
-
-
-def test_export_without_an_identity_is_removed_only_if_all_workers_inspect_it(cluster):
-    cluster.run("export", "data", "night")
-    for directory, marker in read_markers(list_export_directories(cluster)).items():
-        del marker["identity"]
-        (directory / "_SUCCESS").write_text(json.dumps(marker))
-    cluster.kill_workers_and_wait(2)
-    assert "release 0.4.1" in cluster.run("unexport", "night", expected_exit_code=EXIT_REFUSED).stderr
-    assert_same_records(read_export(list_export_directories(cluster)), RECORDS)
-    cluster.start()
-    cluster.run("unexport", "night")
-    assert list_export_directories(cluster) == []
-
-
-def test_returning_worker_removes_a_touched_export(cluster):
-    cluster.run("export", "data", "night")
-    directory = cluster.list_disks(2)[0] / "export/night"
-    list_exported_files([directory])[0].touch()
-    cluster.kill_workers_and_wait(2)
-    cluster.run("unexport", "night", "--job-id", "removal")
-    start_worker_and_wait_for_removal(cluster, directory)
-    assert list_exported_files([directory]) == []
 
 
 def test_holder_of_a_deleted_export_is_removed_without_force(cluster):
     cluster.run("export", "data", "night")
     for directory in list_export_directories(cluster):
-        shutil.rmtree(directory)
-    cluster.run("unexport", "night", expected_exit_code=EXIT_NOT_FOUND)
+        delete_export_directory(directory)
+    cluster.run("unexport", "night")
     cluster.kill_workers_and_wait(2)
     cluster.run("nodes", "remove", "worker-2")
 
@@ -201,17 +160,6 @@ def test_holder_of_a_renamed_export_is_removed_only_by_force(cluster):
     cluster.run("unexport", "night")
     cluster.kill_workers_and_wait(2)
     cluster.run("nodes", "remove", "worker-2", expected_exit_code=EXIT_REFUSED)
-
-
-def test_holder_of_a_removed_copy_is_removed_without_force_if_the_original_is_gone(cluster):
-    cluster.run("export", "data", "night")
-    for directory in list_export_directories(cluster):
-        backup = shutil.copytree(directory, directory.with_name("backup"))
-        shutil.rmtree(directory)
-        backup.rename(directory)
-    cluster.run("unexport", "night")
-    cluster.kill_workers_and_wait(2)
-    cluster.run("nodes", "remove", "worker-2")
 
 
 def test_unexport_of_the_former_name_does_not_release_the_holder_of_a_renamed_export(cluster):
@@ -227,12 +175,9 @@ def test_unexport_of_the_former_name_does_not_release_the_holder_of_a_renamed_ex
 def test_holder_of_an_export_without_a_record_is_removed_only_by_force(cluster):
     """The copies stand for an export of release 0.4.1."""
     cluster.run("export", "data", "night")
-    directories = list_export_directories(cluster)
-    for directory in directories:
-        shutil.copytree(directory, directory.parents[1] / "backup")
+    for directory in list_export_directories(cluster):
+        shutil.copytree(directory, directory.with_name("copy"))
     cluster.run("unexport", "night")
-    for directory in directories:
-        (directory.parents[1] / "backup").rename(directory)
     cluster.kill_workers_and_wait(2)
     cluster.run("nodes", "remove", "worker-2", expected_exit_code=EXIT_REFUSED)
 
@@ -246,6 +191,7 @@ def test_group_can_read_an_export_under_any_umask(start_cluster):
     cluster.put_bytes("data", RECORDS)
     cluster.run("export", "data", "nights/1")
     [directory] = list_export_directories(cluster, "nights")
+    wait_for_cleanups([directory])
     assert all(path.stat().st_mode & stat.S_IRGRP for path in [directory, *directory.rglob("*")])
 
 
@@ -260,50 +206,55 @@ def test_export_inherits_the_group_of_its_root_under_any_umask(start_cluster):
     command = ["setpriv", "--bounding-set=-fsetid", BINARY, "cluster", "start", "--directory", cluster.directory]
     subprocess.run(command, check=True, umask=0o077)
     cluster.run("export", "data", "night")
+    wait_for_cleanups([root])
     assert {path.stat().st_gid for path in root.rglob("*")} == {4321}
 
 
-def test_export_that_lies_only_on_a_down_worker_is_reported(start_cluster):
-    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
-    cluster.put_bytes("data", RECORDS)
-    cluster.kill_workers_and_wait(0)
-    cluster.run("export", "data", "night")
-    cluster.start()
-    cluster.kill_workers_and_wait(1)
-    assert "export_kept" in cluster.run_json("export", "data", "night", "--replace")["counters"]
-    assert "only on workers [worker-1]" in cluster.run("unexport", "night", expected_exit_code=EXIT_FAILED).stderr
-    cluster.start()
-    cluster.run("unexport", "night")
-    assert list_exported_files(list_export_directories(cluster)) == []
-
-
-def test_unexport_of_an_absolute_root_stays_behind_a_waiting_export(cluster):
-    root = cluster.directory / "shared"
-    restart_with_roots(cluster, lambda _: [root])
-    cluster.put_bytes("scratch", RECORDS, "--replicas", 1)
-    cluster.kill_workers_and_wait(2)
-    cluster.run("export", "scratch", "night", "--job-id", "first", "--detach")
-    cluster.run("unexport", root, "--older-than", "0s", "--job-id", "second", "--detach")
-    cluster.start()
-    for job_id in ("first", "second"):
-        cluster.run("wait", job_id)
-    assert list_exported_files([root / "night"]) == []
-
-
-def test_unexport_remembers_the_export_of_a_down_holder_after_a_failover(start_cluster):
+def test_unexport_succeeds_after_a_failover_during_its_removal(start_cluster):
     cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
     roots = [cluster.list_disks(index)[0] / "export" for index in range(2)]
     with use_disk_images(cluster, roots) as images:
         holder_index = export_one_file(cluster, "night")
-        root, image = roots[1 - holder_index], images[1 - holder_index]
+        wait_for_cleanups(roots)
         cluster.kill_workers_and_wait(holder_index)
-        image.freeze()
+        images[1 - holder_index].freeze()
         cluster.run("unexport", "night", "--job-id", "removal", "--detach")
         cluster.wait_for_status("removal", lambda status: status["phase"] == "remove", "it removes")
-        wait_until(lambda: count_started_tasks(cluster, 1 - holder_index, "removal") > 1, "the attempt is committed")
         cluster.kill("coordinator", 0)
-        image.thaw()
-        # The worker may abandon its task without a leader, so the test completes the removal.
-        shutil.rmtree(root / "night", ignore_errors=True)
+        images[1 - holder_index].thaw()
         cluster.start_process("coordinator", 0)
         cluster.run("wait", "removal")
+        cluster.start()
+        wait_until(lambda: not list_containers(cluster), "the export is gone")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a directory to another group")
+def test_export_keeps_the_permissions_of_the_directory_that_it_replaces(cluster):
+    directory = cluster.list_disks(0)[0] / "export/night"
+    directory.mkdir()
+    os.chown(directory, 0, 4321)
+    directory.chmod(0o2710)
+    # Version 2, and the entries user::rwx, user:1234:r-x, group::---, mask::r-x and other::---.
+    entries = [(0x01, 7, -1), (0x02, 5, 1234), (0x04, 0, -1), (0x10, 5, -1), (0x20, 0, -1)]
+    default_acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    os.setxattr(directory, "system.posix_acl_default", default_acl)
+    for options in ([], ["--replace"]):
+        cluster.run("export", "data", "night", *options)
+        assert directory.is_symlink() and stat.S_IMODE(directory.stat().st_mode) == 0o2710
+        assert directory.resolve().parent.stat().st_mode & stat.S_IXOTH
+        assert os.getxattr(directory, "system.posix_acl_default") == default_acl
+        assert {path.stat().st_gid for path in [directory, *directory.iterdir()]} == {4321}
+    wait_for_cleanups([directory.parent])
+    assert len(list(directory.parent.iterdir())) == 2
+
+
+def test_unexport_by_age_does_not_wait_for_an_export_into_another_directory(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    root = cluster.directory / "shared"
+    restart_with_roots(cluster, lambda _: [root])
+    cluster.put_bytes("scratch", RECORDS, "--replicas", 1)
+    cluster.run("export", "scratch", "old/night")
+    cluster.kill_workers_and_wait(2)
+    cluster.run("export", "scratch", "other", "--detach")
+    cluster.run("unexport", root / "old", "--older-than", "0s")
+    assert not (root / "old/night").exists()

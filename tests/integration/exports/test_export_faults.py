@@ -1,15 +1,16 @@
 """An export finishes on what still works, and nothing that is stale, refused or lost damages it."""
 
-import shutil
-
 import pytest
 
 from harness.exports import (
     add_shared_export_root,
+    delete_export_directory,
     get_shared_export_root,
+    list_containers,
     list_export_directories,
     read_export,
     snapshot_files,
+    wait_for_cleanups,
 )
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
@@ -79,23 +80,8 @@ def test_export_finishes_without_a_worker_that_had_written_its_part(cluster):
     assert_same_records(read_export(list_export_directories(cluster, node_pattern="[12]")), RECORDS)
 
     cluster.restart("coordinator", 0)
-    wait_until(lambda: not list_export_directories(cluster, node_pattern="0"), "worker 0 has removed its leftovers")
+    wait_until(lambda: not list_containers(cluster, "0"), "worker 0 has removed its leftovers")
     assert_same_records(read_export(list_export_directories(cluster)), RECORDS)
-
-
-@pytest.mark.parametrize("name", ["night/", "."])
-def test_worker_that_was_lost_before_its_first_marker_cleans_up(cluster, name):
-    cluster.kill("worker", 0)
-    roots = [disk / "export" for disk in cluster.list_disks(0)]
-    (roots[0] / name).mkdir(exist_ok=True)
-    (roots[1] / name / ".attempt-0000000000000001-0000000000000001").mkdir(parents=True)
-    cluster.run("export", "data", name)
-    cluster.start()
-    wait_until(lambda: not list_names(roots), "worker 0 has removed its leftovers")
-    wait_until_idle(cluster, 0)
-    assert all(root.exists() for root in roots)
-    directories = [root / name for root in list_export_directories(cluster, "", node_pattern="[12]")]
-    assert_same_records(read_export(directories), RECORDS)
 
 
 def test_worker_that_missed_a_rerun_removes_the_earlier_export(cluster):
@@ -103,7 +89,7 @@ def test_worker_that_missed_a_rerun_removes_the_earlier_export(cluster):
     corrected_records = make_records(1000, seed=1)
     cluster.put_bytes("data", corrected_records, "--replace")
     cluster.kill("worker", 0)
-    assert cluster.run_json(*EXPORT)["job_id"] == "job.2"
+    cluster.run(*EXPORT)
     cluster.start()
     wait_until(lambda: not list_export_directories(cluster, node_pattern="0"), "worker 0 has removed the old export")
     assert_same_records(read_export(list_export_directories(cluster)), corrected_records)
@@ -122,9 +108,9 @@ def test_unsuccessful_export_leaves_no_marker_and_is_retried(cluster, interrupti
         cluster.kill("worker", 0)
     unblock_export(cluster)
     cluster.run("wait", "job", expected_exit_code=EXIT_CANCELLED if interruption == "cancel" else EXIT_FAILED)
-    assert "_SUCCESS" not in list_names(list_export_directories(cluster))
+    assert list_export_directories(cluster) == []
     cluster.start()
-    wait_until(lambda: list_names(list_export_directories(cluster)) == {"_INCOMPLETE"}, "the files are removed")
+    wait_until(lambda: not list_containers(cluster), "the files are removed")
     cluster.run(*EXPORT)
     assert_same_records(read_export(list_export_directories(cluster)), RECORDS)
 
@@ -133,8 +119,9 @@ def test_refused_export_changes_nothing(cluster):
     cluster.run("export", "data", "night")
     directories = list_export_directories(cluster)
     (directories[0] / "_SUCCESS").rename(directories[0] / "_INCOMPLETE")
-    shutil.rmtree(directories[1])
     roots = [directory.parent for directory in directories]
+    wait_for_cleanups(roots)
+    delete_export_directory(directories[1])
     expected_files = snapshot_files(roots)
     assert "completed export" in cluster.run(*EXPORT, expected_exit_code=EXIT_REFUSED).stderr
     assert snapshot_files(roots) == expected_files

@@ -1,26 +1,24 @@
-"""Exports and their cleanups delete only the files that pipesort has written, and that their job has inspected."""
+"""Exports and their cleanups delete only what pipesort has written, and what their job has selected."""
 
 import os
 import shutil
-import time
 
 import pytest
 
 from harness.api import Api
 from harness.exports import (
-    find_export_error,
     get_shared_export_root,
+    list_containers,
     list_export_directories,
     list_exported_files,
     make_exports_importable,
     read_export,
-    read_latest_export,
     restart_with_roots,
     snapshot_files,
     submit_blocked_export,
-    wait_for_tasks,
+    wait_for_cleanups,
 )
-from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
+from harness.program import EXIT_CANCELLED, EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
 from harness.waiting import wait_until
 
@@ -39,7 +37,13 @@ def cluster(start_cluster):
 def cancel_export(cluster, job_id):
     cluster.run("cancel", job_id)
     cluster.throttle_workers("1GB/s")
-    wait_until(lambda: find_export_error(list_export_directories(cluster)) is None, "only the old export is left", 30)
+    wait_for_cleanups(list_export_directories(cluster, ""))
+
+
+def start_workers_and_wait_for_cleanups(cluster):
+    cluster.start()
+    # Each worker runs its pending cleanups before it inspects a directory.
+    cluster.run("unexport", "absent", expected_exit_code=EXIT_NOT_FOUND)
 
 
 def test_returning_worker_leaves_an_export_that_was_renamed_into_a_removed_directory(cluster):
@@ -49,24 +53,11 @@ def test_returning_worker_leaves_an_export_that_was_renamed_into_a_removed_direc
     cluster.put_bytes("new", NEW_RECORDS)
     cluster.kill_workers_and_wait(2)
     cluster.run("export", "new", "next")
-    cluster.run("unexport", "current", "--job-id", "removal")
+    cluster.run("unexport", "current")
     (root / "next").rename(root / "current")
-    cluster.start()
-    wait_for_tasks(cluster, 2, "removal")
+    start_workers_and_wait_for_cleanups(cluster)
     cluster.run("import", "archive", "--shared", "--glob", "current")
     assert_same_records(cluster.get_bytes("archive"), NEW_RECORDS)
-
-
-def test_returning_worker_finishes_a_removal_that_has_left_no_marker(cluster):
-    cluster.run("export", "data", "night")
-    cluster.kill_workers_and_wait(2)
-    [directory] = list_export_directories(cluster, node_pattern="2")
-    content = directory.rename(cluster.directory / "content")
-    directory.mkdir()
-    content.rename(directory / ".attempt-0000000000000001-0000000000000001")
-    cluster.run("unexport", "night")
-    cluster.start()
-    wait_until(lambda: not directory.exists(), "the staged records are gone")
 
 
 def test_export_whose_removal_is_pending_is_not_imported(cluster):
@@ -99,14 +90,11 @@ def test_copy_of_a_removed_export_can_be_imported_and_restored_while_a_worker_is
     cluster.run("export", "data", "night")
     shutil.copytree(root / "night", root / "copy")
     cluster.kill_workers_and_wait(2)
-    cluster.run(*command, "--job-id", "removal")
-    wait_until(lambda: not list(root.glob("night/.replaced-*")), "the backup is gone")
+    cluster.run(*command)
     cluster.run("import", "archive", "--shared", "--glob", "copy")
-    shutil.rmtree(root / "night", ignore_errors=True)
+    (root / "night").unlink(missing_ok=True)
     (root / "copy").rename(root / "night")
-    cluster.start()
-    wait_for_tasks(cluster, 2, "removal")
-    wait_until(lambda: find_export_error([root / "night"]) is None, "the worker has released its claim", 30)
+    start_workers_and_wait_for_cleanups(cluster)
     assert_same_records(read_export([root / "night"]), OLD_RECORDS)
 
 
@@ -118,47 +106,79 @@ def test_copy_of_the_directory_of_a_down_worker_can_be_imported(cluster):
     cluster.run("import", "archive", "--glob", "copy", "--worker", "worker-0")
 
 
-def rename_directory(backup, directory):
-    shutil.rmtree(directory, ignore_errors=True)
-    backup.rename(directory)
-
-
-def copy_directory(backup, directory):
-    """The copy has the mtimes of the original, and can get its inode numbers."""
-    shutil.rmtree(directory, ignore_errors=True)
-    shutil.copytree(backup, directory)
-
-
-def overwrite_files(backup, directory):
-    shutil.copytree(backup, directory, copy_function=shutil.copyfile, dirs_exist_ok=True)
-
-
-def copy_missing_files(backup, directory):
-    """Like rsync, it leaves the directory of the down worker untouched."""
-    if not directory.exists():
-        shutil.copytree(backup, directory)
-
-
-@pytest.mark.parametrize("restore_export", [rename_directory, copy_directory, overwrite_files, copy_missing_files])
-def test_returning_worker_keeps_a_restored_copy_in_its_own_root(cluster, restore_export):
+def test_returning_worker_keeps_a_restored_copy_in_its_own_root(cluster):
     cluster.run("export", "data", "night")
     directories = list_export_directories(cluster)
     for directory in directories:
         shutil.copytree(directory, directory.with_name("backup"))
     cluster.kill_workers_and_wait(2)
-    cluster.run("unexport", "night", "--job-id", "removal")
+    cluster.run("unexport", "night")
     for directory in directories:
-        restore_export(directory.with_name("backup"), directory)
-    expected_files = list_exported_files(directories)
-    restored_directory = cluster.list_disks(2)[0] / "export/night"
-    mtime_ns = restored_directory.stat().st_mtime_ns
-    cluster.start()
-    wait_until(
-        lambda: not restored_directory.exists() or restored_directory.stat().st_mtime_ns != mtime_ns,
-        "the removal has claimed the directory",
-    )
-    wait_for_tasks(cluster, 2, "removal")
-    assert list_exported_files(directories) == expected_files
+        directory.unlink(missing_ok=True)
+        directory.with_name("backup").rename(directory)
+    start_workers_and_wait_for_cleanups(cluster)
+    assert list_containers(cluster) == []
+    assert_same_records(read_export(directories), OLD_RECORDS)
+
+
+@pytest.mark.parametrize("removed_name, kept_name", [("2027", "backup"), ("backup", "2027")])
+def test_copy_of_a_parent_directory_is_another_export(cluster, removed_name, kept_name):
+    """The copy has the ID of the original."""
+    cluster.run("export", "data", "2027/night")
+    for directory in list_export_directories(cluster, "2027"):
+        wait_for_cleanups([directory])
+        shutil.copytree(directory, directory.with_name("backup"), symlinks=True)
+    cluster.kill_workers_and_wait(2)
+    cluster.run("unexport", f"{removed_name}/night")
+    start_workers_and_wait_for_cleanups(cluster)
+    assert list_export_directories(cluster, f"{removed_name}/*") == []
+    assert_same_records(read_export(list_export_directories(cluster, f"{kept_name}/night")), OLD_RECORDS)
+
+
+def test_renamed_export_is_replaced_and_removed_only_under_its_new_name(cluster):
+    cluster.run("export", "data", "night")
+    archives = [directory.rename(directory.with_name("archive")) for directory in list_export_directories(cluster)]
+    cluster.put_bytes("new", NEW_RECORDS)
+    cluster.run("export", "new", "night", "--replace")
+    cluster.run("unexport", "night")
+    assert_same_records(read_export(archives), OLD_RECORDS)
+    cluster.kill_workers_and_wait(2)
+    cluster.run("unexport", "archive")
+    start_workers_and_wait_for_cleanups(cluster)
+    assert list_export_directories(cluster, "*") == []
+
+
+def test_generation_without_a_link_is_deleted_only_on_request(cluster):
+    cluster.run("export", "data", "night")
+    generations = [directory.resolve() for directory in list_export_directories(cluster)]
+    for directory in list_export_directories(cluster):
+        directory.unlink()
+    cluster.run("export", "data", "night")
+    start_workers_and_wait_for_cleanups(cluster)
+    assert_same_records(read_export(generations), OLD_RECORDS)
+    cluster.run("unexport", "night")
+    assert list_export_directories(cluster, "*") == []
+
+
+def test_replacement_leaves_the_export_at_the_former_target_of_a_link(cluster):
+    for year, records in (("2027", OLD_RECORDS), ("2028", NEW_RECORDS)):
+        for root in list_export_directories(cluster, ""):
+            (root / year).mkdir()
+            (root / "current").unlink(missing_ok=True)
+            (root / "current").symlink_to(year)
+        cluster.put_bytes("data", records, "--replace")
+        cluster.run("export", "data", "current/night", "--replace")
+    cluster.run("unexport", "current/night")
+    assert_same_records(read_export(list_export_directories(cluster, "2027/night")), OLD_RECORDS)
+
+
+def test_replacement_keeps_the_hidden_files_of_a_user(cluster):
+    cluster.run("export", "data", "night")
+    directory = list_export_directories(cluster)[0]
+    (directory / "_schema").write_text("foreign")
+    cluster.run("export", "data", "night", "--replace")
+    wait_for_cleanups([directory.parent])
+    assert [path.name for path in directory.parent.glob("night.kept-*/*")] == ["_schema"]
 
 
 def test_returning_worker_removes_an_original_after_a_change_of_its_metadata(cluster):
@@ -167,19 +187,21 @@ def test_returning_worker_removes_an_original_after_a_change_of_its_metadata(clu
     cluster.run("unexport", "night")
     [directory] = list_export_directories(cluster)
     directory.chmod(0o700)
+    (directory / "_SUCCESS").chmod(0o600)
+    (directory / "_SUCCESS").touch()
     os.link(list_exported_files([directory])[0], cluster.directory / "link")
     cluster.start()
     wait_until(lambda: not directory.exists(), "the export is gone")
 
 
-def test_copy_of_an_export_is_removed_only_if_all_workers_inspect_it(cluster):
+def test_copy_of_an_export_is_removed_only_by_the_workers_that_find_it(cluster):
     cluster.run("export", "data", "night")
     for directory in list_export_directories(cluster):
         shutil.copytree(directory, directory.with_name("copy"))
     cluster.kill_workers_and_wait(2)
-    assert "[worker-2] are down" in cluster.run("unexport", "copy", expected_exit_code=EXIT_REFUSED).stderr
-    assert_same_records(read_export(list_export_directories(cluster, "copy")), OLD_RECORDS)
-    cluster.start()
+    cluster.run("unexport", "copy")
+    start_workers_and_wait_for_cleanups(cluster)
+    assert list_export_directories(cluster, "copy") == [cluster.list_disks(2)[0] / "export/copy"]
     cluster.run("unexport", "copy")
     assert list_export_directories(cluster, "copy") == []
     assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
@@ -208,16 +230,6 @@ def test_retry_leaves_the_export_of_a_job_whose_id_resembles_an_attempt(cluster)
     cluster.run("export", "data", "night", "--job-id", "job.11")
     cluster.put_bytes("data", NEW_RECORDS, "--replace")
     assert "completed export" in cluster.run(*RETRY, expected_exit_code=EXIT_REFUSED).stderr
-    assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
-
-
-def test_restored_export_has_no_incomplete_marker(cluster):
-    cluster.kill_workers_and_wait(0)
-    cluster.run("export", "data", "night", "--job-id", "first")
-    cluster.start()
-    wait_for_tasks(cluster, 0, "first")
-    submit_blocked_export(cluster, "job", *RETRY, "--replace")
-    cancel_export(cluster, "job")
     assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
 
 
@@ -314,113 +326,16 @@ def test_unexport_that_is_cancelled_during_its_inspection_removes_nothing(start_
     assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
 
 
-def create_backups(cluster, name):
-    directories = list_export_directories(cluster, name)
-    return {path: shutil.copytree(path, cluster.directory / f"copy-{index}") for index, path in enumerate(directories)}
-
-
-def restore_and_start_worker(cluster, backups):
-    """Returns once worker 2 has run its part of the job `removal`."""
-    for directory, backup in backups.items():
-        copy_missing_files(backup, directory)
-    directory = list(backups)[-1]
-    mtime_ns = directory.stat().st_mtime_ns
-    cluster.start()
-    wait_until(lambda: not directory.exists() or directory.stat().st_mtime_ns != mtime_ns, "the removal has begun")
-    wait_for_tasks(cluster, 2, "removal")
-
-
-def test_restored_export_stays_although_the_first_worker_never_had_it(cluster):
-    cluster.run("export", "data", "out/earlier")
-    cluster.kill_workers_and_wait(0)
-    cluster.run("export", "data", "out/night")
-    cluster.start()
-    backups = create_backups(cluster, "out/night")
-    cluster.kill_workers_and_wait(2)
-    cluster.run("unexport", "out", "--older-than", "0s", "--job-id", "removal")
-    restore_and_start_worker(cluster, backups)
-    assert read_latest_export(list(backups)) == OLD_RECORDS
-
-
-def test_restored_export_stays_after_a_failover_during_the_removal(cluster):
-    """The failover hits the step remove in most runs."""
-    for index in range(1200):
-        cluster.write_import_file(index % 3, 0, f"in/{index}", OLD_RECORDS[:1000])
-    cluster.run("import", "small", "--glob", "in")
-    cluster.run("export", "small", "night")
-    backups = create_backups(cluster, "night")
-    cluster.kill_workers_and_wait(2)
-    removal = cluster.spawn("unexport", "night", "--job-id", "removal")
-    deadline = time.monotonic() + 60
-    while any((directory / "_SUCCESS").exists() for directory in list(backups)[:2]):
-        assert time.monotonic() < deadline
-    cluster.kill("coordinator", 0)
-    cluster.start_process("coordinator", 0)
-    removal.wait()
-    restore_and_start_worker(cluster, backups)
-    assert read_latest_export(list(backups)) == 1200 * OLD_RECORDS[:1000]
-
-
-def test_export_replaces_a_part_whose_removal_is_pending(start_cluster):
-    """The removal on worker 2 waits for workers 0 and 1, which are down."""
+@pytest.mark.parametrize("arguments", [["night/"], [".", "--older-than", "0s"]], ids=["by-name", "by-age"])
+def test_export_replaces_a_part_whose_removal_is_pending(start_cluster, arguments):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
     cluster.put_bytes("data", OLD_RECORDS)
     cluster.run("export", "data", "night")
     cluster.put_bytes("new", NEW_RECORDS, "--replicas", 3)
     cluster.kill_workers_and_wait(2)
-    cluster.run("unexport", "night")
+    cluster.run("unexport", *arguments)
     cluster.kill_workers_and_wait(0, 1)
     cluster.start_process("worker", 2)
     wait_until(lambda: cluster.list_nodes()["worker-2"]["state"] == "up", "worker 2 is up")
     cluster.run("export", "new", "night")
     assert_same_records(read_export(list_export_directories(cluster)), NEW_RECORDS)
-
-
-def test_holder_of_a_replaced_export_with_a_copied_directory_is_removed_without_force(cluster):
-    cluster.run("export", "data", "night")
-    directory = list_export_directories(cluster)[0]
-    shutil.copytree(directory.rename(cluster.directory / "old-disk"), directory)
-    cluster.kill_workers_and_wait(2)
-    cluster.run("export", "data", "night", "--replace")
-    cluster.run("nodes", "remove", "worker-2")
-
-
-def test_export_does_not_replace_a_restored_part_whose_removal_has_ended(start_cluster):
-    """The removal stays pending for worker 3, which has no part."""
-    cluster = start_cluster(nodes=4, disks=1, failure_timeout="3s")
-    cluster.put_bytes("data", OLD_RECORDS, "--replicas", 4)
-    cluster.kill_workers_and_wait(3)
-    cluster.run("export", "data", "night")
-    backups = create_backups(cluster, "night")
-    cluster.kill_workers_and_wait(2)
-    cluster.run("unexport", "night", "--job-id", "removal")
-    for directory, backup in backups.items():
-        copy_missing_files(backup, directory)
-    mtime_ns = directory.stat().st_mtime_ns
-    cluster.start_process("worker", 2)
-    wait_until(lambda: directory.stat().st_mtime_ns != mtime_ns, "the removal has begun")
-    wait_for_tasks(cluster, 2, "removal")
-    cluster.kill_workers_and_wait(0, 1)
-    cluster.run("export", "data", "night", expected_exit_code=EXIT_REFUSED)
-    assert read_latest_export(list(backups)) == OLD_RECORDS
-
-
-@pytest.mark.parametrize("node_count", [4, 5])
-def test_restored_export_stays_although_three_workers_had_an_unusable_root(start_cluster, node_count):
-    cluster = start_cluster(nodes=node_count, disks=1, failure_timeout="3s")
-    cluster.put_bytes("data", OLD_RECORDS)
-    cluster.run("export", "data", "night")
-    backups = create_backups(cluster, "night")
-    spare_roots = [cluster.directory / f"spare-{index}" for index in range(node_count)]
-    restart_with_roots(cluster, lambda index: [cluster.list_disks(index)[0] / "export", spare_roots[index]])
-    for root in spare_roots[:3]:
-        root.rmdir()
-    cluster.kill_workers_and_wait(node_count - 1)
-    cluster.run("unexport", "night", "--job-id", "removal", expected_exit_code=EXIT_FAILED)
-    for directory, backup in backups.items():
-        copy_missing_files(backup, directory)
-    mtime_ns = directory.stat().st_mtime_ns
-    cluster.start()
-    wait_until(lambda: not directory.exists() or directory.stat().st_mtime_ns != mtime_ns, "the removal has begun")
-    wait_for_tasks(cluster, node_count - 1, "removal")
-    assert (directory / "_SUCCESS").exists()

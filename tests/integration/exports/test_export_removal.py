@@ -2,22 +2,22 @@
 
 import json
 import os
-import shutil
 import time
-from pathlib import Path
 
 import pytest
 
 from harness.exports import (
     add_shared_export_root,
+    delete_export_directory,
     export_one_file,
-    find_export_error,
     get_shared_export_root,
+    list_containers,
     list_export_directories,
+    list_exported_files,
     read_export,
-    read_latest_export,
-    read_markers,
     snapshot_files,
+    submit_blocked_export,
+    wait_for_cleanups,
 )
 from harness.program import EXIT_CANCELLED, EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
@@ -53,11 +53,13 @@ def test_export_is_replaced_and_removed(cluster):
     assert_same_records(read_export(list_export_directories(cluster)), NEW_RECORDS)
     assert cluster.run_json("unexport", "night")["export_directories"] == ["night"]
     assert list_export_directories(cluster) == []
+    wait_until(lambda: len(list_containers(cluster)) == len(list_export_directories(cluster, "day")), "day remains")
     assert "check the name" in cluster.run("unexport", "night", expected_exit_code=EXIT_NOT_FOUND).stderr
     assert_same_records(read_export(list_export_directories(cluster, "day")), NEW_RECORDS)
 
 
-def test_unexport_selects_by_age(cluster):
+def test_unexport_selects_by_age(faulty_cluster):
+    cluster = faulty_cluster
     for name in ("a/recent", "a/old", "a/deep/old", "a/no-attempt", "b/old"):
         export_old_records(cluster, name)
     for name in ("a/old", "a/deep/old", "b/old"):
@@ -78,7 +80,8 @@ def test_unexport_selects_by_age(cluster):
     assert cluster.run_json("unexport", ".", "--older-than", "0s")["export_directories"] == ["a/recent", "b/old"]
 
 
-def test_removal_by_age_finds_an_export_at_any_depth(cluster):
+def test_removal_by_age_finds_an_export_at_any_depth(faulty_cluster):
+    cluster = faulty_cluster
     directory = "/".join(["d"] * 41)
     cluster.run("generate", "data", "--records", 100)
     cluster.run("export", "data", directory)
@@ -91,21 +94,28 @@ def test_removal_by_age_forgets_a_deleted_export(start_cluster, directory):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
     holder_index = export_one_file(cluster, "night")
     for path in list_export_directories(cluster):
-        shutil.rmtree(path)
+        delete_export_directory(path)
     cluster.run("unexport", directory, "--older-than", "0s")
     cluster.kill_workers_and_wait(holder_index)
     cluster.run("nodes", "remove", f"worker-{holder_index}")
 
 
-def test_removal_by_age_does_not_forget_an_export_that_only_a_down_worker_has(start_cluster):
+@pytest.mark.parametrize(
+    "command",
+    [["unexport", "night"], ["unexport", ".", "--older-than", "0s"], ["export", "small", "night/", "--replace"]],
+)
+def test_export_that_only_a_down_worker_has_is_removed_on_its_return(start_cluster, command):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
     holder_index = export_one_file(cluster, "night")
     for path in list_export_directories(cluster, node_pattern=f"[!{holder_index}]"):
-        shutil.rmtree(path)
+        delete_export_directory(path)
     cluster.kill_workers_and_wait(holder_index)
-    cluster.run("unexport", ".", "--older-than", "0s")
-    result = cluster.run("nodes", "remove", f"worker-{holder_index}", expected_exit_code=EXIT_REFUSED)
-    assert "holds a part of the exports [night]" in result.stderr
+    assert "completed export" in cluster.run("export", "small", "night", expected_exit_code=EXIT_REFUSED).stderr
+    cluster.run(*command)
+    assert list_containers(cluster, holder_index)
+    cluster.start()
+    wait_until(lambda: not list_containers(cluster, holder_index), "the holder has removed its part")
+    assert list_export_directories(cluster, node_pattern=holder_index) == []
 
 
 def test_foreign_files_are_never_removed(cluster):
@@ -133,44 +143,34 @@ def faulty_cluster(start_cluster):
     return start_cluster(nodes=3, disks=1, failure_timeout="2s")
 
 
-def start_blocked_replacement(cluster):
-    """Returns the staging directory of worker 0 once that has written its files. Worker 2 is throttled."""
-    cluster.put_bytes("new", NEW_RECORDS)
-    cluster.throttle_workers("10kB/s", [2])
-    cluster.run("export", "new", "night", "--replace", "--job-id", "job", "--detach")
-    [directory] = list_export_directories(cluster, node_pattern="0")
-    paths = wait_until(lambda: list(directory.glob(".attempt-*/part-*")), "worker 0 has staged a file")
-    wait_until(lambda: not cluster.count_threads("worker", 0, "task"), "worker 0 has ended its task")
-    return paths[0].parent
-
-
-def test_replacement_that_fails_while_it_removes_the_old_export_restores_it(faulty_cluster):
-    cluster = faulty_cluster
-    export_old_records(cluster)
-    directories = list_export_directories(cluster)
-    expected_markers = read_markers(directories)
-    # Worker 0 cannot remove its old files without this directory, and the foreign file fails the next attempt.
-    shutil.rmtree(start_blocked_replacement(cluster))
-    (directories[1] / "notes.txt").touch()
-    cluster.throttle_workers("1GB/s", [2])
-    cluster.run("wait", "job", expected_exit_code=EXIT_REFUSED)
-    wait_until(lambda: read_markers(directories) == expected_markers, "the old markers are back")
-    assert_same_records(read_latest_export(directories), OLD_RECORDS)
-    (directories[1] / "notes.txt").unlink()
-    wait_until(lambda: find_export_error(directories) is None, "nothing else is left")
-
-
 def test_unfinished_replacement_keeps_the_old_export(faulty_cluster):
     cluster = faulty_cluster
     export_old_records(cluster)
     directories = list_export_directories(cluster)
     expected_files = snapshot_files(directories)
-    start_blocked_replacement(cluster)
+    cluster.put_bytes("new", NEW_RECORDS)
+    submit_blocked_export(cluster, "job", "export", "new", "night", "--replace", "--job-id", "job")
+    assert snapshot_files(directories) == expected_files
     cluster.run("cancel", "job")
     cluster.run("wait", "job", expected_exit_code=EXIT_CANCELLED)
     cluster.throttle_workers("1GB/s", [2])
-    wait_until(lambda: not any(list(path.glob(".attempt-*")) for path in directories), "the staged files are gone")
+    wait_for_cleanups([directory.parent for directory in directories])
     assert snapshot_files(directories) == expected_files
+
+
+def test_consumer_that_has_opened_the_directory_gets_no_file_of_the_replacement(cluster):
+    export_old_records(cluster)
+    path = list_exported_files(list_export_directories(cluster))[0]
+    expected_bytes = path.read_bytes()
+    descriptor = os.open(path.parent, os.O_RDONLY)
+    with path.open("rb") as file:
+        cluster.run("export", "old", "night", "--replace")
+        wait_for_cleanups([path.parent.parent])
+        assert file.read() == expected_bytes
+    assert path.exists()
+    with pytest.raises(FileNotFoundError):
+        os.stat(path.name, dir_fd=descriptor)
+    os.close(descriptor)
 
 
 @pytest.mark.parametrize("command", [["export", "old", "night", "--replace"], ["unexport", "night"]])
@@ -187,22 +187,6 @@ def test_worker_that_was_down_removes_the_old_export(faulty_cluster, command):
         assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
     else:
         assert list_export_directories(cluster) == []
-
-
-def test_removal_is_repeated_if_a_later_attempt_has_claimed_the_directory_and_failed(faulty_cluster):
-    cluster = faulty_cluster
-    export_old_records(cluster)
-    [directory] = list_export_directories(cluster, node_pattern="2")
-    cluster.kill_workers_and_wait(2)
-    job_id = cluster.run_json("export", "old", "night", "--replace")["job_id"]
-    later_claim = directory / ".attempt-7fffffffffffffff-0000000000000000"
-    later_claim.mkdir()
-    log_path = Path(cluster.get_process("worker", 2)["log"])
-    cluster.start()
-    wait_until(lambda: log_path.read_text().count(f'"job_id":"{job_id}"') >= 2, "the removal has been repeated")
-    assert (directory / "_SUCCESS").exists()
-    later_claim.rmdir()
-    wait_until(lambda: not directory.exists(), "the replaced export is gone")
 
 
 def test_shared_directory_and_imported_files(faulty_cluster):

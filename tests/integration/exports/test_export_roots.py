@@ -9,18 +9,19 @@ import pytest
 from harness.backups import restore_under_new_prefix, run_catalog_command
 from harness.disk_images import use_disk_images
 from harness.exports import (
-    count_started_tasks,
-    find_export_error,
+    list_containers,
     list_export_directories,
     list_exported_files,
     make_exports_importable,
     read_export,
-    read_markers,
     restart_with_permission_checks,
     restart_with_roots,
+    snapshot_files,
     submit_blocked_export,
+    wait_for_cleanups,
     wait_for_tasks,
 )
+from harness.mounts import mount_bindfs, requires_fuse
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 from harness.small_disks import mount_tmpfs
@@ -35,6 +36,7 @@ def start_exported_cluster(start_cluster, failure_timeout="3s", disks=1):
     cluster.put_bytes("old", OLD_RECORDS)
     cluster.put_bytes("new", NEW_RECORDS)
     cluster.run("export", "old", "night")
+    wait_for_cleanups(list_export_directories(cluster, ""))
     return cluster
 
 
@@ -48,7 +50,7 @@ def get_root(cluster):
 
 
 def wait_for_export(cluster, expected_records):
-    wait_until(lambda: find_export_error(list_export_directories(cluster)) is None, "one export is left", 30)
+    wait_for_cleanups(list_export_directories(cluster, ""))
     assert_same_records(read_export(list_export_directories(cluster)), expected_records)
 
 
@@ -71,6 +73,26 @@ def fill_file_system(directory):
             (directory / f"filler-{index}").mkdir()
 
 
+@contextmanager
+def block_replacement_after_first_link(cluster):
+    """Yields the images of workers 0 and 1 once worker 0 has the link of job `job`. The second one is frozen."""
+    roots = [cluster.list_disks(index)[0] / "export" for index in range(2)]
+    with use_disk_images(cluster, roots, file_system_type="xfs") as images:
+        old_target = os.readlink(roots[0] / "night")
+        submit_blocked_export(cluster, "job", *REPLACEMENT)
+        # The coordinator gets the reports of the step write before those of this job.
+        cluster.run("unexport", "night", "--dry-run")
+        images[0].freeze()
+        cluster.throttle_workers("1GB/s")
+        cluster.wait_for_status("job", lambda status: status["phase"] == "seal", "it seals")
+        wait_until(lambda: not list(roots[1].glob(".export-*/night/.part-*")), "worker 1 has sealed its files")
+        wait_for_tasks(cluster, 1, "job")
+        images[1].freeze()
+        images[0].thaw()
+        wait_until(lambda: os.readlink(roots[0] / "night") != old_target, "worker 0 has the new link")
+        yield images
+
+
 def test_old_files_do_not_return_after_a_power_loss_during_a_retry(start_cluster):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="120s")
     retry = ["export", "data", "night", "--job-id", "job", "--retry-failed"]
@@ -89,37 +111,14 @@ def test_old_files_do_not_return_after_a_power_loss_during_a_retry(start_cluster
 def test_staged_files_do_not_return_after_a_power_loss(cluster):
     with use_disk_images(cluster, [get_root(cluster)], file_system_type="xfs") as [image]:
         submit_blocked_export(cluster, "job", *REPLACEMENT)
-        assert list(get_root(cluster).glob("night/.attempt-*/part-*"))
-        task_count = count_started_tasks(cluster, 0, "job")
+        assert list(get_root(cluster).glob(".export-*/night/.part-*"))
         cluster.run("cancel", "job")
         cluster.throttle_workers("1GB/s")
         wait_for_export(cluster, OLD_RECORDS)
-        wait_for_tasks(cluster, 0, "job", task_count)
-        # The coordinator gets the report of the cleanup before those of this job.
-        cluster.run("unexport", "night", "--dry-run")
+        # Each worker confirms its pending cleanups before it inspects a directory.
+        cluster.run("export", "new", "night", expected_exit_code=EXIT_REFUSED)
         cut_power(cluster, image)
         wait_for_export(cluster, OLD_RECORDS)
-
-
-def test_root_that_misses_the_step_retire_gets_no_marker_over_its_old_files(start_cluster):
-    cluster = start_exported_cluster(start_cluster, failure_timeout="120s")
-    # The new files overwrite only one of these.
-    for index in range(3):
-        cluster.write_import_file(0, 0, f"part-{index}", OLD_RECORDS[:1000])
-    cluster.run("import", "parts", "--glob", "part-*")
-    cluster.run("export", "parts", "night", "--replace")
-    submit_blocked_export(cluster, "job", *REPLACEMENT)
-    # The coordinator gets the report of the step write before those of this job.
-    cluster.run("unexport", "night", "--dry-run")
-    cluster.pause("worker", 1)
-    unmounted_root = get_root(cluster).rename(cluster.directory / "unmounted")
-    task_count = count_started_tasks(cluster, 0, "job")
-    cluster.throttle_workers("1GB/s", [2])
-    wait_for_tasks(cluster, 0, "job", task_count)
-    unmounted_root.rename(get_root(cluster))
-    cluster.resume("worker", 1)
-    cluster.run("wait", "job")
-    wait_for_export(cluster, NEW_RECORDS)
 
 
 @pytest.mark.parametrize("file_system_type", ["ext4", "xfs"])
@@ -132,17 +131,43 @@ def test_unexport_frees_a_full_root(cluster, file_system_type):
 
 def test_cancelled_replacement_restores_the_export_on_a_full_root(start_cluster):
     cluster = start_exported_cluster(start_cluster, failure_timeout="120s")
-    with use_disk_images(cluster, [get_root(cluster)], file_system_type="xfs"):
-        submit_blocked_export(cluster, "job", *REPLACEMENT)
-        # The coordinator gets the report of the step write before those of this job.
-        cluster.run("unexport", "night", "--dry-run")
-        cluster.pause("worker", 1)
-        cluster.throttle_workers("1GB/s", [2])
-        wait_until(lambda: list(get_root(cluster).glob("night/.attempt-*/retired")), "worker 0 has made its backup")
+    with block_replacement_after_first_link(cluster) as images:
+        expected_files = snapshot_files(list_export_directories(cluster, node_pattern="1"))
         fill_file_system(get_root(cluster))
         cluster.run("cancel", "job")
-        cluster.resume("worker", 1)
+        images[1].thaw()
         wait_for_export(cluster, OLD_RECORDS)
+        assert snapshot_files(list_export_directories(cluster, node_pattern="1")) == expected_files
+
+
+@pytest.mark.parametrize("later_command", [None, ["unexport", "night"], ["export", "new", "night", "--replace"]])
+def test_worker_that_died_with_the_link_of_a_cancelled_replacement_catches_up(start_cluster, later_command):
+    cluster = start_exported_cluster(start_cluster)
+    with block_replacement_after_first_link(cluster) as images:
+        cluster.kill("worker", 0)
+        cluster.run("cancel", "job")
+        images[1].thaw()
+        cluster.wait_until_down(0)
+        if later_command:
+            cluster.run(*later_command)
+        cluster.start()
+        if later_command:
+            wait_until(lambda: not list_containers(cluster, "0"), "worker 0 has removed both generations")
+            assert not (get_root(cluster) / "night").is_symlink()
+        if later_command != ["unexport", "night"]:
+            wait_for_export(cluster, NEW_RECORDS if later_command else OLD_RECORDS)
+
+
+def test_root_that_misses_a_step_keeps_no_part_of_the_replaced_export(start_cluster):
+    cluster = start_exported_cluster(start_cluster, failure_timeout="120s", disks=2)
+    cluster.run("nodes", "drain", "worker-0")
+    submit_blocked_export(cluster, "job", *REPLACEMENT)
+    unmounted_root = get_root(cluster).rename(cluster.directory / "unmounted")
+    cluster.throttle_workers("1GB/s", [2])
+    assert cluster.run_json("wait", "job")["counters"]["export_root_skipped"] == 1
+    unmounted_root.rename(get_root(cluster))
+    wait_until(lambda: not (get_root(cluster) / "night").is_symlink(), "the link to the old generation is gone")
+    assert_same_records(read_export(list_export_directories(cluster)), NEW_RECORDS)
 
 
 def test_replacement_skips_a_full_root(start_cluster):
@@ -203,41 +228,20 @@ def test_cancellation_of_an_unexport_that_has_failed_exits_with_zero(cluster):
     cluster.run("cancel", "removal")
 
 
-def test_cancellation_does_not_hide_an_export_that_lies_only_on_a_down_worker(start_cluster):
-    cluster = start_cluster(nodes=2, disks=1, failure_timeout="3s")
-    cluster.put_bytes("data", OLD_RECORDS)
-    with use_disk_images(cluster, [get_root(cluster)]) as [image]:
-        cluster.kill_workers_and_wait(0)
-        cluster.run("export", "data", "night")
-        cluster.start()
-        cluster.kill_workers_and_wait(1)
-        cluster.run("export", "data", "night", "--replace")
-        image.freeze()
-        cluster.run("unexport", "night", "--job-id", "removal", "--detach")
-        cluster.wait_for_status("removal", lambda status: status["phase"] == "remove", "it removes")
-        cluster.run("cancel", "removal", expected_exit_code=EXIT_REFUSED)
-        image.thaw()
-        cluster.run("wait", "removal", expected_exit_code=EXIT_FAILED)
-
-
 def test_import_waits_until_a_cancelled_replacement_has_restored_the_export(start_cluster):
-    """Worker 0 has the old export in place, but the restoration will change the ctime of its files."""
     cluster = start_exported_cluster(start_cluster, failure_timeout="120s")
     make_exports_importable(cluster)
-    with use_disk_images(cluster, [get_root(cluster)]) as [image]:
-        expected_records = b"".join(path.read_bytes() for path in list_exported_files([get_root(cluster) / "night"]))
-        submit_blocked_export(cluster, "job", *REPLACEMENT)
-        image.freeze()
-        cluster.throttle_workers("1GB/s")
-        cluster.wait_for_status("job", lambda status: status["phase"] == "retire", "it retires")
+    expected_records = b"".join(path.read_bytes() for path in list_exported_files([get_root(cluster) / "night"]))
+    with block_replacement_after_first_link(cluster) as images:
+        images[0].freeze()
         cluster.run("import", "archive", "--glob", "night", "--worker", "worker-0", "--job-id", "import", "--detach")
         cluster.run("cancel", "job")
         cluster.run("wait", "job", expected_exit_code=EXIT_CANCELLED)
-        cluster.wait_for_status("import", lambda status: status["phase"] not in ("queued", "list"), "it has listed")
-        image.thaw()
+        cluster.wait_for_status("import", lambda status: status["phase"] == "waiting_for_export", "it waits")
+        for image in images:
+            image.thaw()
         cluster.run("wait", "import")
         wait_for_export(cluster, OLD_RECORDS)
-        assert "waiting_for_export" in cluster.run_json("status", "import")["phases"]
         assert_same_records(sort_records(cluster.get_bytes("archive")), sort_records(expected_records))
 
 
@@ -355,8 +359,9 @@ def test_dead_worker_with_a_shared_export_root_is_removed_without_force(start_cl
 def test_returning_worker_runs_more_than_100_cleanups(cluster):
     cluster.kill_workers_and_wait(0)
     cluster.run("unexport", "night")
+    cluster.put_bytes("empty", b"")
     for _ in range(101):
-        cluster.run("unexport", "other", "--older-than", "1d")
+        cluster.run("export", "empty", "other", "--replace")
     cluster.start()
     wait_until(lambda: not list_export_directories(cluster), "the worker has removed its part")
 
@@ -396,41 +401,25 @@ def test_root_that_a_worker_may_not_enter_is_skipped(start_cluster):
     assert not any(directory.exists() for directory in directories)
 
 
-@contextmanager
-def export_to_small_root(cluster, root):
-    """Yields the export's directory. Its root then has room for the file of `new` and _INCOMPLETE, but no _SUCCESS."""
-    page_size = os.sysconf("SC_PAGESIZE")
-    cluster.put_bytes("old", OLD_RECORDS[:100_000])
-    cluster.put_bytes("new", make_records(page_size))
-    with mount_tmpfs(root, 16 << 20):
+@requires_fuse
+def test_file_system_without_symbolic_links_is_refused_before_any_record_is_written(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1)
+    cluster.put_bytes("old", OLD_RECORDS)
+    (tmp_path / "volume").mkdir()
+    with mount_bindfs(tmp_path / "volume", tmp_path / "root", "--resolve-symlinks"):
         try:
-            restart_with_roots(cluster, lambda _: [root])
-            cluster.run("export", "old", "night")
-            (root / "filler").write_bytes(bytes((os.statvfs(root).f_bavail - 101) * page_size))
-            yield root / "night"
+            restart_with_roots(cluster, lambda _: [tmp_path / "root"])
+            error = cluster.run("export", "old", "night", "--job-id", "job", expected_exit_code=EXIT_REFUSED).stderr
+            assert f"{tmp_path}/root cannot take an export, because it does not support symbolic links" in error
+            assert "write" not in cluster.run_json("status", "job")["phases"]
+            wait_until(lambda: not os.listdir(tmp_path / "volume"), "the generation is gone")
         finally:
             cluster.stop()
 
 
-def fail_replacement_after_publication(cluster, directory):
-    assert cluster.run(*REPLACEMENT, expected_exit_code=None).exit_code in (EXIT_FAILED, EXIT_REFUSED)
-    assert "complete" in cluster.run_json("status", "job", expected_exit_code=None)["phases"]
-    wait_until(lambda: find_export_error([directory]) is None, "the old export is restored", 30)
-    assert_same_records(read_export([directory]), OLD_RECORDS[:100_000])
-
-
-def test_rollback_needs_no_free_block_and_changes_the_ctime_of_the_marker(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, disks=1, threads=1)
-    with export_to_small_root(cluster, tmp_path / "root") as directory:
-        ctime_ns = (directory / "_SUCCESS").stat().st_ctime_ns
-        fail_replacement_after_publication(cluster, directory)
-        assert (directory / "_SUCCESS").stat().st_ctime_ns != ctime_ns
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the attempt identifies the restored export")
-def test_consumer_that_compares_only_the_attempt_notices_a_rollback(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, disks=1, threads=1)
-    with export_to_small_root(cluster, tmp_path / "root") as directory:
-        attempt = read_markers([directory])[directory]["attempt"]
-        fail_replacement_after_publication(cluster, directory)
-        assert read_markers([directory])[directory]["attempt"] != attempt
+def test_mount_point_is_refused(cluster):
+    with mount_tmpfs(get_root(cluster) / "volume", 16 << 20):
+        assert "mount point" in cluster.run("export", "old", "volume", expected_exit_code=EXIT_REFUSED).stderr
+        cluster.run("export", "old", "volume/night")
+        assert_same_records(read_export(list_export_directories(cluster, "volume/night")), OLD_RECORDS)
+        cluster.stop()

@@ -1,8 +1,9 @@
-"""Reads exports as docs/datasets.md tells a consumer to."""
+"""Reads exports as docs/exports.md tells a consumer to."""
 
 import json
 import os
 import re
+import shutil
 import subprocess
 from contextlib import suppress
 from pathlib import Path
@@ -65,17 +66,44 @@ def find_export_error(directories):
         names = sorted(path.name for path in directory.glob("*"))
         if directory not in markers or names != ["_SUCCESS", *markers[directory]["file_names"]]:
             return f"{directory} holds {names}, and its marker is {markers.get(directory)}"
-    summaries = {json.dumps({**marker, "file_names": None, "identity": None}) for marker in markers.values()}
+    summaries = {json.dumps({**marker, "file_names": None}) for marker in markers.values()}
     return None if len(summaries) == 1 else f"the markers differ: {summaries}"
 
 
 def read_export(directories):
     """Returns the records of directories that hold one complete export and nothing else."""
-    wait_until(lambda: not any(list(path.glob(".replaced-*")) for path in directories), "the backups are gone")
     assert find_export_error(directories) is None
     data = read_latest_export(directories)
     assert data is not None
     return data
+
+
+def list_containers(cluster, node_pattern="*"):
+    """Returns the hidden directories of all generations that lie directly in the export roots of the disks."""
+    return list_export_directories(cluster, ".export-*", node_pattern)
+
+
+def wait_for_cleanups(roots):
+    """Waits until each generation directly below `roots` has a link, and nothing is kept for a rollback."""
+
+    def is_clean(root):
+        linked_paths = {root / os.readlink(path) for path in root.iterdir() if path.is_symlink()}
+        containers = set(root.glob(".export-*"))
+        return containers <= {path.parent for path in linked_paths} and not any(
+            name.startswith(".") for container in containers for name in os.listdir(container)
+        )
+
+    def are_all_clean():
+        with suppress(FileNotFoundError):
+            return all(is_clean(root) for root in roots)
+
+    wait_until(are_all_clean, "the garbage collector has finished")
+
+
+def delete_export_directory(directory):
+    """Deletes the link and its generation, as a user might by hand."""
+    shutil.rmtree(directory.resolve().parent, ignore_errors=True)
+    directory.unlink()
 
 
 def snapshot_files(directories):

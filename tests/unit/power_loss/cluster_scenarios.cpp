@@ -67,11 +67,16 @@ History record_export() {
   // _SUCCESS on any worker stands for the files of all.
   cluster.set_guarantee_source([exports, root = file_system.get_root()] {
     std::vector<Guarantee> guarantees;
-    const auto has_marker = [&](const auto& entry) { return io::is_present(root / entry.first / "_SUCCESS"); };
-    if (std::ranges::none_of(exports, has_marker)) return guarantees;
+    std::vector<fs::path> generation_paths;
     for (const auto& [directory, files] : exports) {
-      guarantees.push_back(make_exported_files_guarantee(directory, read_visible_files(root / directory), false));
+      for (const std::string& name : io::list_names(root / directory.parent_path())) {
+        if (name.starts_with('.')) generation_paths.push_back(directory.parent_path() / name / directory.filename());
+      }
     }
+    const auto has_marker = [&](const fs::path& path) { return io::is_present(root / path / "_SUCCESS"); };
+    if (std::ranges::none_of(generation_paths, has_marker)) return guarantees;
+    for (const fs::path& path : generation_paths)
+      guarantees.push_back(make_exported_files_guarantee(path, read_visible_files(root / path), false));
     return guarantees;
   });
   cluster.run({"export", "output", "a/b"});

@@ -25,6 +25,10 @@ void write_image(const Image& image, const fs::path& path) {
       io::make_directory(entry_path);
       continue;
     }
+    if (contents->starts_with(kLinkPrefix)) {
+      fs::create_symlink(contents->substr(kLinkPrefix.size()), entry_path);
+      continue;
+    }
     io::write_fully(io::get_file_system().open(entry_path, O_WRONLY | O_CREAT | O_EXCL, io::kPrivateFileMode),
                     entry_path, *contents);
   }
@@ -81,6 +85,8 @@ Image DurableState::get_image(const fs::path& directory, const Changes& kept_cha
       image[path] = nullptr;
       for (const auto& [name, child] : get_entries(id, kept_changes))
         stack.emplace_back(fmt::format("{}/{}", path, name), child);
+    } else if (history_.link_targets.contains(id)) {
+      image[path] = history_.link_targets.at(id);
     } else if (keeps_links || inodes_[id].has_durable_link) {
       image[path] = inodes_[id].contents ? inodes_[id].contents : no_contents;
     }

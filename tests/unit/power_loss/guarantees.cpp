@@ -110,7 +110,10 @@ std::vector<Guarantee> make_manifest_guarantees(const std::vector<pb::Manifest>&
 }
 
 Guarantee make_export_guarantee(const fs::path& directory, const std::shared_ptr<const std::set<Files>>& exports) {
-  return {"looks complete only if it is", directory, [exports](const fs::path& path) {
+  // The parent has the generations.
+  return {"looks complete only if it is", directory.parent_path(), [directory, exports](const fs::path& parent_path) {
+            const fs::path path = parent_path / directory.filename();
+            require_true(io::is_present(path) || io::get_entry_type(path) == 0, "the link is dangling");
             const Files files = read_visible_files(path);
             if (!io::is_present(path / "_SUCCESS") && (files.empty() || !is_importable(path))) return;
             const auto marker = parse_json<pb::ExportMarker>(io::read_small_file(path / "_SUCCESS"));
@@ -120,8 +123,9 @@ Guarantee make_export_guarantee(const fs::path& directory, const std::shared_ptr
 }
 
 Guarantee make_exported_files_guarantee(const fs::path& directory, const Files& files, bool is_complete) {
-  return {fmt::format("has file_count={} exported files, is_complete={}", files.size(), is_complete), directory,
-          [files, is_complete](const fs::path& path) {
+  return {fmt::format("has file_count={} exported files, is_complete={}", files.size(), is_complete),
+          directory.parent_path(), [directory, files, is_complete](const fs::path& parent_path) {
+            const fs::path path = parent_path / directory.filename();
             require_true(read_visible_files(path) == files, "the files differ");
             if (!is_complete) return;
             require_true(is_importable(path), "an import refuses the directory");

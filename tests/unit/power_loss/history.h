@@ -15,6 +15,9 @@ namespace pipesort::power_loss {
 // Unlike the kernel's inode numbers, these are never reused. The root directory is 0.
 using InodeId = std::size_t;
 
+// Begins the contents that stand for a symbolic link.
+inline constexpr std::string_view kLinkPrefix = "symbolic link to ";
+
 // One atomic change of a directory. A rename between two directories is two independent changes.
 struct EntryChange {
   // Of one of the entries.
@@ -50,6 +53,8 @@ struct CrashPoint {
 struct History {
   // By InodeId.
   std::vector<bool> is_directory;
+  // Of the symbolic links, each with kLinkPrefix.
+  std::map<InodeId, std::shared_ptr<const std::string>> link_targets;
   std::vector<std::variant<EntryChange, Sync, CrashPoint>> events;
 };
 

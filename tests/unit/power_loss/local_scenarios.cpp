@@ -9,12 +9,14 @@
 #include "power_loss/scenarios.h"
 #include "storage/files/block_checksums.h"
 #include "storage/files/export_file_name.h"
+#include "storage/files/export_generation_path.h"
 #include "storage/files/managed_directory.h"
 #include "storage/files/manifest_layout.h"
 #include "worker/disk_identity.h"
 #include "worker/hardware_store.h"
 #include "worker/leader_store.h"
 #include "worker/tasks/export_directory.h"
+#include "worker/tasks/export_generation.h"
 
 namespace pipesort::power_loss {
 namespace {
@@ -159,39 +161,6 @@ History record_sort_file() {
   return file_system.get_history();
 }
 
-pb::ExportTask make_export_task(std::uint64_t attempt) {
-  pb::ExportTask task;
-  for (std::uint64_t earlier = 1; earlier < attempt; ++earlier) task.add_unsuccessful_attempts(earlier);
-  task.mutable_marker()->set_job_id("job");
-  task.mutable_marker()->set_format_version(1);
-  task.mutable_marker()->set_attempt(attempt);
-  return task;
-}
-
-// One attempt of one job, with the calls of the worker's export steps.
-struct ExportAttempt {
-  ExportAttempt(const fs::path& path, pb::ExportTask task)
-      : task(std::move(task)), directory(path, this->task, "worker") {}
-  ExportAttempt(const fs::path& path, std::uint64_t attempt) : ExportAttempt(path, make_export_task(attempt)) {}
-
-  void claim() const {
-    directory.claim();
-    directory.remove_files();
-  }
-
-  void complete(const Files& files) const {
-    for (const auto& [name, contents] : files) {
-      io::write_file_atomically(directory.get_staging_path() / name, contents);
-      directory.publish_file(name);
-    }
-    io::sync_directory(directory.get_path());
-    directory.complete();
-  }
-
-  const pb::ExportTask task;
-  const worker::ExportDirectory directory;
-};
-
 Files make_export_files(std::size_t file_count) {
   Files files;
   for (std::size_t index = 0; index < file_count; ++index) {
@@ -200,114 +169,77 @@ Files make_export_files(std::size_t file_count) {
   return files;
 }
 
-// A further attempt of a job replaces the completed first one, and the cleanup after the job removes it.
-History record_export_retry(void (worker::ExportDirectory::*clean_up)() const) {
-  RecordingFileSystem file_system;
-  const fs::path path = file_system.get_root() / "export";
-  const auto exports = std::make_shared<std::set<Files>>(std::set{make_export_files(2), make_export_files(3)});
-  file_system.set_guarantee(make_export_guarantee("export", exports));
-  std::uint64_t attempt_number = 0;
-  for (const Files& files : *exports) {
-    const ExportAttempt attempt(path, ++attempt_number);
-    attempt.claim();
-    attempt.complete(files);
+worker::GenerationDirectory get_generation(const fs::path& link_path, std::uint64_t id) {
+  return worker::GenerationDirectory(storage::make_generation_path(link_path, id));
+}
+
+// The calls of the worker's steps for one attempt, whose generation has `file_count` files and that number as its ID.
+void publish_generation(const fs::path& link_path, std::size_t file_count) {
+  const worker::GenerationDirectory generation = get_generation(link_path, file_count);
+  generation.create(/*stop=*/{});
+  std::vector<std::string> names;
+  for (const auto& [name, contents] : make_export_files(file_count)) {
+    io::write_file_atomically(storage::make_generation_path(link_path, file_count) / worker::make_staged_name(name),
+                              contents);
+    names.push_back(name);
   }
-  (ExportAttempt(path, ++attempt_number).directory.*clean_up)();
-  std::vector<std::string> expected_names;
-  if (clean_up == &worker::ExportDirectory::revoke) expected_names = {"_INCOMPLETE"};
-  file_system.set_guarantee({"has been cleaned up", "export", [expected_names](const fs::path& copy_path) {
-                               require_true(io::list_names(copy_path) == expected_names, "an entry is back");
-                             }});
-  return file_system.get_history();
+  generation.seal(names);
+  pb::ExportMarker marker;
+  marker.set_format_version(1);
+  generation.publish(marker, /*plain_export_ids=*/{});
 }
 
-// Creates no directory, and passes all other calls on.
-class FullFileSystem : public RecordingFileSystem {
- public:
-  void fill() { is_full_ = true; }
-
-  int mkdir(const Path& path, mode_t mode) override {
-    if (!is_full_ || io::is_present(path)) return RecordingFileSystem::mkdir(path, mode);
-    errno = ENOSPC;
-    return -1;
-  }
-
- private:
-  bool is_full_ = false;
-};
-
-History record_export_removal_without_space() {
-  FullFileSystem file_system;
-  const fs::path path = file_system.get_root() / "export";
-  const Files files = make_export_files(2);
-  file_system.set_guarantee(make_export_guarantee("export", std::make_shared<std::set<Files>>(std::set<Files>{files})));
-  const ExportAttempt attempt(path, 1);
-  attempt.claim();
-  attempt.complete(files);
-  file_system.fill();
-  ExportAttempt(path, 2).directory.remove();
-  EXPECT_TRUE(io::list_names(path).empty());
-  return file_system.get_history();
+Guarantee make_entry_count_guarantee(const fs::path& directory, std::size_t entry_count) {
+  return {fmt::format("has entry_count={}", entry_count), directory, [entry_count](const fs::path& copy_path) {
+            require_true(io::list_names(copy_path).size() == entry_count, "an entry is back");
+          }};
 }
 
-pb::ExportTask make_replacement_task(std::uint64_t attempt, pb::ExportTask::Step step) {
-  pb::ExportTask task = make_export_task(attempt);
-  task.set_mode(pb::ExportTask::replace);
-  task.set_step(step);
-  task.mutable_marker()->set_job_id("replacement");
-  task.clear_unsuccessful_attempts();
-  task.add_unsuccessful_attempts(2);
-  return task;
-}
-
-// A replacement fails after it has written its marker, and is revoked. The next one succeeds.
+// A replacement fails after it has put its link in place, and is rolled back. The next one succeeds, and is removed.
 History record_export_replacement() {
-  RecordingFileSystem file_system;
-  const fs::path path = file_system.get_root() / "export";
-  const Files old_files = make_export_files(2);
-  const Files new_files = make_export_files(3);
-  const ExportAttempt first(path, 1);
-  first.claim();
-  first.complete(old_files);
-  const auto replace_export = [&](std::uint64_t attempt) {
-    const ExportAttempt preparation(path, make_replacement_task(attempt, pb::ExportTask::prepare));
-    preparation.directory.claim();
-    preparation.directory.retire();
-    preparation.complete(new_files);
-  };
-  const Guarantee is_restored = make_exported_files_guarantee("export", old_files, /*is_complete=*/true);
-  const Guarantee is_consistent =
-      make_export_guarantee("export", std::make_shared<std::set<Files>>(std::set{old_files, new_files}));
-  file_system.set_guarantee(
-      {"can be restored", "export", [=](const fs::path& copy_path) {
-         is_consistent.check(copy_path);
-         ExportAttempt(copy_path, make_replacement_task(3, pb::ExportTask::revoke)).directory.revoke();
-         is_restored.check(copy_path);
-       }});
-  replace_export(2);
-  ExportAttempt(path, make_replacement_task(3, pb::ExportTask::revoke)).directory.revoke();
+  RecordingFileSystem file_system(Files{{"root/", ""}});
+  const fs::path link = "root/export";
+  const fs::path path = file_system.get_root() / link;
+  const Guarantee is_consistent = make_export_guarantee(
+      link,
+      std::make_shared<std::set<Files>>(std::set{make_export_files(1), make_export_files(2), make_export_files(3)}));
+  const Guarantee is_restored = make_exported_files_guarantee(link, make_export_files(1), /*is_complete=*/true);
+  file_system.set_guarantee(is_consistent);
+  publish_generation(path, 1);
+  file_system.set_guarantee({"can be restored", "root", [=](const fs::path& copy_path) {
+                               is_consistent.check(copy_path);
+                               get_generation(copy_path / "export", 2).roll_back();
+                               is_restored.check(copy_path);
+                             }});
+  publish_generation(path, 2);
+  get_generation(path, 2).roll_back();
   file_system.set_guarantee(is_restored);
   file_system.set_guarantee(is_consistent);
-  replace_export(4);
-  ExportAttempt(path, make_replacement_task(5, pb::ExportTask::discard)).directory.remove_backups();
-  file_system.set_guarantee({"has no backup", "export", [](const fs::path& copy_path) {
-                               for (const std::string& name : io::list_names(copy_path))
-                                 require_true(!name.starts_with('.'), name + " exists");
+  publish_generation(path, 3);
+  file_system.set_guarantee(make_exported_files_guarantee(link, make_export_files(3), /*is_complete=*/true));
+  get_generation(path, 1).remove();
+  get_generation(path, 3).commit();
+  const fs::path container = storage::make_generation_path(link, 3).parent_path();
+  file_system.set_guarantee({"has no previous link", container, [](const fs::path& copy_path) {
+                               require_true(io::get_entry_type(copy_path / ".export-previous") == 0, "it is back");
                              }});
+  file_system.set_guarantee(is_consistent);
+  get_generation(path, 3).remove();
+  file_system.set_guarantee(make_entry_count_guarantee("root", 0));
   return file_system.get_history();
 }
 
-// A file that came back after the step retire would be listed by the new _SUCCESS.
-History record_export_retirement() {
-  RecordingFileSystem file_system;
-  const fs::path path = file_system.get_root() / "export";
-  const ExportAttempt first(path, 1);
-  first.claim();
-  first.complete(make_export_files(2));
-  const ExportAttempt second(path, make_replacement_task(2, pb::ExportTask::prepare));
-  second.directory.claim();
-  second.directory.retire();
-  file_system.set_guarantee(make_exported_files_guarantee("export", {}, /*is_complete=*/false));
+History record_plain_export_removal() {
+  const Files files = make_export_files(2);
+  Files entries{{"root/export/_SUCCESS", fmt::format(R"({{"format_version": 1, "file_names": ["{}", "{}"]}})",
+                                                     files.begin()->first, files.rbegin()->first)}};
+  for (const auto& [name, contents] : files) entries["root/export/" + name] = contents;
+  RecordingFileSystem file_system(entries);
+  file_system.set_guarantee(
+      make_export_guarantee("root/export", std::make_shared<std::set<Files>>(std::set<Files>{files})));
+  worker::remove_exported_files(file_system.get_root() / "root/export");
+  worker::remove_export_marker(file_system.get_root() / "root/export");
+  file_system.add_crash_point("after the removal");
   return file_system.get_history();
 }
 
@@ -315,12 +247,10 @@ History record_export_after_crash() {
   return record_process_crashes(
       prepare_nothing,
       [](RecordingFileSystem& file_system, const fs::path& path) {
-        ExportAttempt(file_system.get_root() / path / "a/b", 1).claim();
+        get_generation(file_system.get_root() / path / "a/b", 2).create(/*stop=*/{});
       },
       [](RecordingFileSystem& file_system, const fs::path& path) {
-        const ExportAttempt attempt(file_system.get_root() / path / "a/b", 2);
-        attempt.claim();
-        attempt.complete(make_export_files(1));
+        publish_generation(file_system.get_root() / path / "a/b", 1);
         file_system.set_guarantee(make_exported_files_guarantee(path / "a/b", make_export_files(1), true));
       });
 }
@@ -369,10 +299,7 @@ std::vector<Scenario> list_local_scenarios() {
           {"Deletion", record_deletion},
           {"DiskMarkerLeaderAndCalibration", record_worker_metadata},
           {"SortFile", record_sort_file},
-          {"ExportRetry", [] { return record_export_retry(&worker::ExportDirectory::revoke); }},
-          {"ExportRemoval", [] { return record_export_retry(&worker::ExportDirectory::remove); }},
-          {"ExportRemovalWithoutSpace", record_export_removal_without_space},
-          {"ExportRetirement", record_export_retirement},
+          {"PlainExportRemoval", record_plain_export_removal},
           {"ExportReplacement", record_export_replacement},
           {"ExportAfterProcessCrash", record_export_after_crash},
           {"LocalClusterFiles", record_local_cluster_files},

@@ -23,6 +23,7 @@ void RecordingFileSystem::restart_recording() {
   std::vector<Path> paths{root_};
   paths.insert(paths.end(), fs::recursive_directory_iterator(root_), {});
   for (const Path& path : paths) record_creation(path);
+  std::erase_if(paths, [](const Path& path) { return fs::is_symlink(path); });
   for (const Path& path : paths) record_sync(FileSystem::open(path, O_RDONLY, 0).get(), "");
 }
 
@@ -122,6 +123,13 @@ int RecordingFileSystem::link(int descriptor, const Path& path) {
   return 0;
 }
 
+int RecordingFileSystem::symlink(const Path& target, const Path& path) {
+  const std::lock_guard lock(mutex_);
+  if (FileSystem::symlink(target, path) != 0) return -1;
+  record_creation(path);
+  return 0;
+}
+
 int RecordingFileSystem::fsync(int descriptor, io::SyncSite site) {
   const std::string name = fmt::format("{}:{}", Path(site.file_name).filename().string(), site.line);
   std::unique_lock lock(mutex_);
@@ -154,6 +162,10 @@ void RecordingFileSystem::add_inode(const struct stat& status) {
 
 void RecordingFileSystem::record_creation(const Path& path) {
   if (struct stat status{}; lstat(path, status) == 0) add_inode(status);
+  if (const std::optional<Path> target = readlink(path)) {
+    history_.link_targets[*find_inode(path)] =
+        std::make_shared<std::string>(std::string(kLinkPrefix) + target->string());
+  }
   record_change(path.parent_path(), {path.filename()});
 }
 
@@ -172,6 +184,7 @@ void RecordingFileSystem::record_sync(int descriptor, const std::string& site) {
   const std::optional<InodeId> inode = fstat(descriptor, status) == 0 ? find_inode(status) : std::nullopt;
   if (!inode || !path.native().starts_with(root_.native())) return;
   Sync sync{.inode = *inode, .site = site, .has_name = status.st_nlink > 0};
+  const io::ScopedSymlinkRefusal refusal(false);
   if (S_ISREG(status.st_mode)) sync.contents = std::make_shared<const std::string>(io::read_small_file(link));
   history_.events.emplace_back(std::move(sync));
 }

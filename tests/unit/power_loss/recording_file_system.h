@@ -43,6 +43,7 @@ class RecordingFileSystem : public io::FileSystem {
   int unlink(const Path& path) override;
   int rename(const Path& old_path, const Path& new_path) override;
   int link(int descriptor, const Path& path) override;
+  int symlink(const Path& target, const Path& path) override;
   int fsync(int descriptor, io::SyncSite site) override;
 
  private:

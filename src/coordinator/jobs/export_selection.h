@@ -1,0 +1,55 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "coordinator/core/cluster_state.h"
+#include "coordinator/tasks/task_group.h"
+
+// Finds the exports that an export replaces, or an unexport removes.
+namespace pipesort::coordinator {
+
+// One generation, or one plain export.
+struct SelectedExport {
+  // The catalog's record, or a new one. That of a plain export has no paths.
+  pb::ExportGeneration generation;
+  // By worker. They point into the outcomes of the step inspect.
+  std::multimap<std::string, const pb::FoundExport*> directories;
+  // The paths that consumers use, in the form of the request's directory.
+  std::set<std::string> names;
+
+  bool is_plain() const { return generation.paths().empty(); }
+};
+
+// Returns the step inspect of the job with `record`, without cleanups.
+pb::ExportTask make_export_inspection(const JobHistory& history, const pb::JobRecord& record);
+
+// Returns what the workers have found in the step `inspection`, and what the catalog lists there but no worker has
+// found, because its holders are down or a user has deleted it.
+std::vector<SelectedExport> select_exports(JobContext& context, const ExportRegistry& registry,
+                                           const pb::ExportTask& inspection, const TaskOutcomes& outcomes);
+
+// Returns the form of `path` that the catalog stores for a request with `directory`.
+const std::string& get_stored_path(const pb::ExportPath& path, const std::string& directory);
+
+// An imported file pins its export. Throws RefusedError if any of `exports` is pinned.
+void refuse_pinned_exports(const JobContext& context, const std::vector<SelectedExport>& exports);
+
+// Only a worker that has found a plain export deletes it. Returns the holders that are not among `workers`, and
+// therefore keep their parts of `exports`.
+std::set<std::string> list_keeping_holders(const std::vector<SelectedExport>& exports,
+                                           const std::set<std::string>& workers);
+
+// Stages the tombstones of the generations, and forgets the plain exports that no holder outside `workers` keeps.
+void stage_export_removals(ExportRegistry& registry, const std::vector<SelectedExport>& exports,
+                           const std::set<std::string>& workers);
+
+// Returns the workers whose task has succeeded below each of their roots.
+std::set<std::string> list_completed_workers(const TaskOutcomes& outcomes);
+
+inline const pb::ExportResult& get_export_result(const TaskOutcome& outcome) {
+  return outcome.report.dataset_result().export_();
+}
+
+}  // namespace pipesort::coordinator
