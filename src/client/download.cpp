@@ -15,6 +15,7 @@
 #include "client/transfer.h"
 #include "io/file.h"
 #include "record/key_values.h"
+#include "record/query/filtered_sink.h"
 #include "record/schema/schema.h"
 #include "storage/files/manifest_layout.h"
 #include "storage/partition/partition_reader.h"
@@ -59,6 +60,45 @@ void refuse_imported_output(ApiClient& api, const std::string& path, const std::
 bool selects_all_records(const DownloadOptions& options) {
   return !options.partition_index && !options.key_lines && options.query == KeyQuery();
 }
+
+std::string describe_record(const pb::DatasetHeader& header, bool has_all_records, std::uint64_t index) {
+  return fmt::format("dataset {}: record_index={}{}", header.name(), index,
+                     has_all_records ? "" : " of the selected records");
+}
+
+// The filter and the format of a download.
+class OutputStages {
+ public:
+  // `header` must outlive the object.
+  OutputStages(const pb::DatasetHeader& header, const DownloadOptions& options, record::ByteSink write_bytes)
+      : format_(options.format) {
+    const pb::Schema schema = record::get_schema(header);
+    if (record::RecordFilter::is_needed(options.filter)) filter_.emplace(options.filter, schema, header.key());
+    format_sink_ = record::create_record_sink(format_, filter_ ? filter_->get_output_schema() : schema,
+                                              std::min(get_cpu_count(), kMaxFormatThreadCount), std::move(write_bytes));
+    if (!filter_) return;
+    filtered_sink_.emplace(*filter_, *format_sink_,
+                           std::bind_front(describe_record, std::cref(header), selects_all_records(options)));
+  }
+
+  bool changes_records() const { return filter_ || format_ != record::OutputFormat::kRecords; }
+  record::RecordSink& get_sink() { return filtered_sink_ ? *filtered_sink_ : *format_sink_; }
+
+  // `downloaded` has the records that have come from the workers.
+  DownloadResult get_result(const record::Tally& downloaded) const {
+    if (!filter_ || !filtered_sink_) return {downloaded};
+    const record::FilterTally& tally = filtered_sink_->get_tally();
+    if (tally.input.record_count != downloaded.record_count || tally.input.checksum != downloaded.checksum)
+      throw ProofError("the filter has not received the {} downloaded records", downloaded.record_count);
+    return {tally.projected, tally.dropped.record_count, filter_->check_omitted_keys()};
+  }
+
+ private:
+  const record::OutputFormat format_;
+  std::optional<record::RecordFilter> filter_;
+  std::unique_ptr<record::RecordSink> format_sink_;
+  std::optional<record::FilteredSink> filtered_sink_;
+};
 
 class Downloader {
  public:
@@ -298,8 +338,8 @@ class Downloader {
 
 }  // namespace
 
-record::Tally download_dataset(ApiClient& api, net::Transport& transport, const DownloadOptions& options,
-                               const std::stop_token& stop) {
+DownloadResult download_dataset(ApiClient& api, net::Transport& transport, const DownloadOptions& options,
+                                const std::stop_token& stop) {
   refuse_imported_output(api, options.output_path, stop);
   Transfer transfer(transport);
   PinnedDataset dataset(api, transfer.get_context(), options.name, /*dataset_id=*/std::nullopt, stop);
@@ -313,18 +353,17 @@ record::Tally download_dataset(ApiClient& api, net::Transport& transport, const 
   pb::DatasetHeader header = dataset.get_manifest().header();
   if (const auto schema = options.load_schema ? options.load_schema(header.record_size()) : std::nullopt)
     *header.mutable_schema() = *schema;
-  const std::unique_ptr<record::RecordSink> sink = record::create_record_sink(
-      options.format, record::get_schema(header), std::min(get_cpu_count(), kMaxFormatThreadCount),
-      [&output, offset = std::uint64_t{0}](Bytes bytes) mutable {
-        output->write(std::exchange(offset, offset + bytes.size()), bytes);
-      });
+  OutputStages stages(header, options, [&output, offset = std::uint64_t{0}](Bytes bytes) mutable {
+    output->write(std::exchange(offset, offset + bytes.size()), bytes);
+  });
   const auto download = [&](const std::stop_token& work_stop) {
     // Opening a FIFO waits for its reader, so the lease must be renewed meanwhile.
     output = std::make_unique<DownloadOutput>(options.output_path);
     // A lookup that finds nothing is reported too.
     dataset.record_read(/*local_user=*/"", /*byte_count=*/0);
-    const bool needs_sink = !output->is_seekable() || options.format != record::OutputFormat::kRecords;
-    Downloader(transfer, dataset, header, *output, needs_sink ? sink.get() : nullptr).download(options, work_stop);
+    const bool needs_sink = !output->is_seekable() || stages.changes_records();
+    Downloader(transfer, dataset, header, *output, needs_sink ? &stages.get_sink() : nullptr)
+        .download(options, work_stop);
   };
   try {
     run_with_keep_alive(
@@ -333,16 +372,17 @@ record::Tally download_dataset(ApiClient& api, net::Transport& transport, const 
   } catch (const storage::RemoteReplicaError& error) {
     throw Error(ErrorCode::kFailed, "{}", error.what());
   } catch (const record::InvalidKeyError& error) {
-    throw InvalidInputError("dataset {}: record_index={}{} {}", header.name(), error.get_ordinal(),
-                            selects_all_records(options) ? "" : " of the selected records", error.what());
+    const bool has_all_records = selects_all_records(options) && !record::RecordFilter::is_needed(options.filter);
+    throw InvalidInputError("{} {}", describe_record(header, has_all_records, error.get_ordinal()), error.what());
   }
+  const DownloadResult result = stages.get_result(transfer.get_tally());
   // The records may have left the workers before these learned of a revocation.
   dataset.get_sources()->lease->release();
   dataset.get_sources()->lease->throw_if_refused();
   // The file may have been imported during the download.
   refuse_imported_output(api, options.output_path, stop);
   output->commit();
-  return transfer.get_tally();
+  return result;
 }
 
 }  // namespace pipesort::client

@@ -7,6 +7,8 @@
 #include <string>
 
 #include "client/key_range.h"
+#include "proto/record_filter.pb.h"
+#include "record/query/key_line_checks.h"
 #include "record/schema/record_sink.h"
 #include "record/tally.h"
 
@@ -18,14 +20,6 @@ namespace pipesort::client {
 
 class ApiClient;
 
-// The distinct lines of a file of keys that match no record.
-struct UnmatchedKeys {
-  std::size_t unmatched_count = 0;
-  std::size_t key_count = 0;
-  // Counted from 1.
-  std::size_t first_line_number = 0;
-};
-
 struct DownloadOptions {
   std::string name;
   // "-" for standard output. A regular file appears atomically, by rename.
@@ -34,19 +28,29 @@ struct DownloadOptions {
   KeyQuery query;
   // Instead of the values of `query`: one key on each line, with tabs between its fields.
   std::optional<std::string> key_lines;
+  // Applies to the records that the members above select.
+  pb::RecordFilter filter;
   record::OutputFormat format = record::OutputFormat::kRecords;
   // If set, it may return a schema to use instead of the dataset's.
   std::function<std::optional<pb::Schema>(std::uint32_t record_size)> load_schema;
   // If set, it is called on one thread at a time.
   std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)> on_progress;
   // If set, it is called once if any of `key_lines` matches no record.
-  std::function<void(const UnmatchedKeys& keys)> on_unmatched_keys;
+  std::function<void(const record::UnmatchedKeys& keys)> on_unmatched_keys;
 };
 
-// Reads one generation of a dataset from the workers under a read lease, and returns the count and checksum of what it
-// wrote. Throws NotFoundError, InvalidInputError, RefusedError if the output is an imported file, UnavailableError if a
-// file has no readable replica, CorruptionError if a checksum differs from the manifest's, IoError and CancelledError.
-record::Tally download_dataset(ApiClient& api, net::Transport& transport, const DownloadOptions& options,
-                               const std::stop_token& stop);
+struct DownloadResult {
+  // Of the records that were written.
+  record::Tally tally;
+  // By the filter.
+  std::uint64_t dropped_record_count = 0;
+  record::UnmatchedKeys unmatched_omitted_keys;
+};
+
+// Reads one generation of a dataset from the workers under a read lease. Throws NotFoundError, InvalidInputError,
+// RefusedError if the output is an imported file, UnavailableError if a file has no readable replica, CorruptionError
+// if a checksum differs from the manifest's, IoError and CancelledError.
+DownloadResult download_dataset(ApiClient& api, net::Transport& transport, const DownloadOptions& options,
+                                const std::stop_token& stop);
 
 }  // namespace pipesort::client

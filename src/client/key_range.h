@@ -5,8 +5,7 @@
 #include <vector>
 
 #include "proto/dataset.pb.h"
-#include "record/key_field.h"
-#include "record/schema/text_encoding.h"
+#include "record/query/key_value_parser.h"
 #include "util/numeric.h"
 
 namespace pipesort::client {
@@ -53,26 +52,19 @@ class KeyRange {
   bool overlaps(const pb::Partition& partition) const;
 
  private:
-  struct Value {
-    // A number in text, or else raw bytes, which for a text field may be a prefix.
-    bool is_number = false;
-    std::string content;
-  };
   // Values for the leading key fields.
-  using Bound = std::vector<Value>;
+  using Bound = std::vector<record::KeyValue>;
 
   void append_values(const std::vector<std::string>& texts, bool is_hex, bool may_end_with_prefix, Bound& bound) const;
   Bound split_key(std::string_view key) const;
-  void append_raw_value(std::string content, Bound& bound) const;
-  const record::KeyField& get_next_field(const Bound& bound) const;
+  const std::vector<record::KeyField>& get_fields() const { return parser_.get_fields(); }
+  // Throws if the key has no field after those of `bound`.
+  std::size_t get_next_index(const Bound& bound) const;
   void validate_order(std::string_view description) const;
   int compare_key(std::string_view key, const Bound& bound) const;
 
   const std::string dataset_name_;
-  const std::vector<record::KeyField> fields_;
-  const record::TextEncoding* encoding_;
-  // For each key field: that of the schema's field that it names, or zero.
-  std::vector<int> scales_;
+  const record::KeyValueParser parser_;
   // Keys that start with a bound compare equal to it.
   Bound start_;
   Bound end_;

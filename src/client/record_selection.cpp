@@ -3,13 +3,16 @@
 #include <algorithm>
 #include <set>
 
-#include "client/key_lines.h"
+#include "record/query/key_line_checks.h"
 #include "util/concurrency/parallel.h"
 #include "util/error.h"
 
 namespace pipesort::client {
 namespace {
 
+using record::KeyLine;
+
+constexpr std::string_view kKeysOption = "--keys-from";
 constexpr std::size_t kSearchThreadCount = 64;
 // Further records are read again when they are written.
 constexpr std::size_t kMaxHeldBytes = 256 * kMiB;
@@ -23,66 +26,13 @@ std::vector<KeyRange> resolve_ranges(const pb::DatasetHeader& header, const Down
   std::vector<KeyRange> ranges;
   for (const auto& [line_number, line] : lines) {
     try {
-      ranges.emplace_back(
-          header, KeyQuery{.equal_values = split_key_values(line, header.key_size()), .is_hex = options.query.is_hex});
+      ranges.emplace_back(header, KeyQuery{.equal_values = record::split_key_values(line, header.key_size()),
+                                           .is_hex = options.query.is_hex});
     } catch (const InvalidInputError& error) {
       throw InvalidInputError("--keys-from: line {}: {}", line_number, error.what());
     }
   }
   return ranges;
-}
-
-// Returns whether any record has these values in its first key fields.
-using KeyProbe = std::function<bool(const std::vector<std::string>& values)>;
-
-bool is_blank_line(const KeyLine& line) { return line.text.find_first_not_of(" \t") == std::string::npos; }
-
-[[noreturn]] void refuse_unmatched_line(const KeyLine& line, std::string_view description) {
-  throw InvalidInputError("--keys-from: line {} matches no record, and has {}; if that is part of the key, use --hex",
-                          line.number, description);
-}
-
-void check_matched_line(const KeyLine& line) {
-  if (!is_blank_line(line)) return;
-  throw InvalidInputError(
-      "--keys-from: line {} has only blanks or tabs, and matches records with a blank key; remove it, or use --hex",
-      line.number);
-}
-
-// A key without records is no error, unless the line may have missed them by its spelling.
-void check_unmatched_line(const KeyLine& line, const std::vector<record::KeyField>& fields,
-                          const KeyProbe& has_records) {
-  if (is_blank_line(line)) return;
-  const int field_count = static_cast<int>(fields.size());
-  const std::vector<std::string> values = split_key_values(line.text, fields.size());
-  if (const std::optional<std::string_view> description = find_stray_characters(line.text, field_count)) {
-    const std::vector<std::string> first_values = list_first_values(line.text, field_count);
-    const auto may_have_records = [&](const std::string& value) {
-      return has_records({value}) || has_scientific_notation({value}, fields) ||
-             std::ranges::any_of(list_original_spellings({value}, fields), has_records);
-    };
-    if (first_values.empty() || std::ranges::any_of(first_values, may_have_records)) {
-      refuse_unmatched_line(line, *description);
-    }
-  }
-  if (const auto unquoted_values = remove_enclosing_quotes(values);
-      unquoted_values != values && has_records(unquoted_values)) {
-    refuse_unmatched_line(line, "quotation marks");
-  }
-  if (has_scientific_notation(values, fields)) refuse_unmatched_line(line, "a number in scientific notation");
-  if (std::ranges::any_of(list_original_spellings(values, fields), has_records)) {
-    refuse_unmatched_line(line,
-                          "a number that the dataset has with leading zeros, or without separators or a fraction");
-  }
-}
-
-// If no line matches, the file may be a CSV file whose keys are in later columns.
-void check_unmatched_file(const std::vector<KeyLine>& lines, int field_count) {
-  for (const KeyLine& line : lines) {
-    if (line.text.find_first_of(",;") == std::string::npos) continue;
-    if (const auto description = find_stray_characters(line.text, field_count))
-      refuse_unmatched_line(line, *description);
-  }
 }
 
 std::optional<KeyRange> try_resolve_range(const pb::DatasetHeader& header, const std::vector<std::string>& values) {
@@ -115,7 +65,8 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const pb:
     throw InvalidInputError("partition={} does not exist: dataset {} has partition_count={}", *options.partition_index,
                             options.name, manifest.partitions_size());
   }
-  const std::vector<KeyLine> lines = options.key_lines ? split_key_lines(*options.key_lines) : std::vector<KeyLine>();
+  const std::vector<KeyLine> lines =
+      options.key_lines ? record::split_key_lines(kKeysOption, *options.key_lines) : std::vector<KeyLine>();
   const std::vector<KeyRange> ranges = resolve_ranges(header, options, lines);
   const std::vector<record::KeyField> fields = record::convert_key_fields(header.key());
   std::vector<FoundRecords> selection;
@@ -145,13 +96,13 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const pb:
     if (index >= ranges.size()) return;
     const bool has_records = search_range(search, ranges[index], /*is_probe=*/false, thread_stop);
     if (lines.empty()) return;
-    if (has_records) return check_matched_line(lines[index]);
+    if (has_records) return record::check_matched_line(kKeysOption, lines[index]);
     {
       const MutexLock lock(mutex);
       unmatched_line_numbers.insert(lines[index].number);
     }
     if (options.query.is_hex) return;
-    check_unmatched_line(lines[index], fields, [&](const std::vector<std::string>& values) {
+    record::check_unmatched_line(kKeysOption, lines[index], fields, [&](const std::vector<std::string>& values) {
       const std::optional<KeyRange> range = try_resolve_range(header, values);
       return range && search_range(search, *range, /*is_probe=*/true, thread_stop);
     });
@@ -173,7 +124,7 @@ std::vector<FoundRecords> select_records(const pb::Manifest& manifest, const pb:
     run_in_parallel(is_searched.size() - first_position, thread_count, search_offset, stop);
   };
   run_search(search_pending_positions, first_pending_position);
-  if (selection.empty()) check_unmatched_file(lines, header.key_size());
+  if (selection.empty()) record::check_unmatched_file(kKeysOption, lines, header.key_size());
   if (!unmatched_line_numbers.empty() && options.on_unmatched_keys) {
     options.on_unmatched_keys({.unmatched_count = unmatched_line_numbers.size(),
                                .key_count = lines.size(),

@@ -1,9 +1,9 @@
 #include <strings.h>
 
-#include <iostream>
 #include <limits>
 
 #include "cli/commands/commands.h"
+#include "cli/filter_options.h"
 #include "cli/job_runner.h"
 #include "cli/progress_line.h"
 #include "cli/schema_options.h"
@@ -19,7 +19,7 @@ namespace {
 
 constexpr std::uint32_t kMaxUint32 = std::numeric_limits<std::uint32_t>::max();
 
-record::Tally download_with_progress(Context& context, client::DownloadOptions options) {
+client::DownloadResult download_with_progress(Context& context, client::DownloadOptions options) {
   ProgressLine progress(context.is_quiet());
   options.on_progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
     progress.show_transfer("download", done_bytes, total_bytes);
@@ -31,19 +31,19 @@ void run_get(Context& context, client::DownloadOptions options) {
   const bool uses_stdout = io::is_standard_output(options.output_path);
   if (uses_stdout && context.is_json())
     throw InvalidInputError("--json and FILE={} both need stdout", options.output_path);
-  std::optional<client::UnmatchedKeys> unmatched_keys;
-  options.on_unmatched_keys = [&](const client::UnmatchedKeys& keys) { unmatched_keys = keys; };
-  const record::Tally tally = download_with_progress(context, options);
-  if (unmatched_keys) {
-    std::cerr << fmt::format("pipesort: warning: --keys-from: no record matches {} of {} keys, the first in line {}\n",
-                             unmatched_keys->unmatched_count, unmatched_keys->key_count,
-                             unmatched_keys->first_line_number);
-  }
+  record::UnmatchedKeys unmatched_keys;
+  options.on_unmatched_keys = [&](const record::UnmatchedKeys& keys) { unmatched_keys = keys; };
+  const auto [tally, dropped_count, unmatched_omitted_keys] = download_with_progress(context, options);
+  warn_of_unmatched_keys("--keys-from", unmatched_keys);
+  warn_of_unmatched_keys("--omit-keys-from", unmatched_omitted_keys);
   if (uses_stdout) return;
+  Json result{{"record_count", tally.record_count}, {"checksum", tally.format_checksum()}};
+  const bool may_drop = options.filter.has_condition() || options.filter.has_omitted_keys();
+  if (may_drop) result["dropped_record_count"] = dropped_count;
   context.print_committed_result(
-      format_json(Json{{"record_count", tally.record_count}, {"checksum", tally.format_checksum()}}),
-      fmt::format("wrote {} records to {}, checksum {}\n", tally.record_count, options.output_path,
-                  tally.format_checksum()));
+      format_json(result), fmt::format("wrote {} records{} to {}, checksum {}\n", tally.record_count,
+                                       may_drop ? fmt::format(", {} dropped,", dropped_count) : "", options.output_path,
+                                       tally.format_checksum()));
 }
 
 void add_lookup_options(Command command, client::KeyQuery& query) {
@@ -58,7 +58,7 @@ void add_lookup_options(Command command, client::KeyQuery& query) {
                      parse_nonempty_string);
   add_values("--from", "First value of the next field to include; repeatable for later fields", query.from_values);
   add_values("--to", "First value of the next field to exclude; repeatable for later fields", query.to_values);
-  command.add_flag("--hex", "The values above are the fields' bytes in hex", query.is_hex);
+  command.add_flag("--hex", "These values and the files of keys have the fields' bytes in hex", query.is_hex);
   command.add_option("--from-key", "HEX", "First key, or key prefix, to include", query.from_key, parse_hex_bytes);
   command.add_option("--to-key", "HEX", "First key, or key prefix, to exclude", query.to_key, parse_hex_bytes);
 }
@@ -86,6 +86,9 @@ client::DownloadOptions resolve_download_options(const GetArguments& arguments) 
       throw InvalidInputError("--spreadsheet excludes --format records");
     options.format = record::OutputFormat::kSpreadsheetCsv;
   }
+  options.filter.set_has_hex_keys(options.query.is_hex);
+  // --hex alone is no lookup.
+  if (!options.key_lines && options.query == client::KeyQuery{.is_hex = true}) options.query = {};
   options.load_schema = [&arguments](std::uint32_t record_size) { return arguments.schema.load(record_size); };
   return options;
 }
@@ -104,7 +107,8 @@ void add_get_command(Context& context, Command root) {
   add_lookup_options(command, options->query);
   command.add_option("--keys-from", "KEYS",
                      "Only the keys in this file, or - for stdin: one on each line, with tabs between fields",
-                     options->key_lines, [](const std::string& path) { return read_option_file(path, kGiB); });
+                     options->key_lines, read_keys_file);
+  add_filter_options(command, options->filter);
   command.add_option("--format", "FORMAT", "records or csv (default: csv if FILE ends with .csv)", arguments->format,
                      parse_output_format);
   command.add_flag("--spreadsheet", "CSV in which a spreadsheet keeps long numbers and formulas as text",

@@ -1,4 +1,5 @@
 #include "cli/commands/commands.h"
+#include "cli/filter_options.h"
 #include "cli/input_options.h"
 #include "cli/job_runner.h"
 #include "cli/progress_line.h"
@@ -90,6 +91,7 @@ struct SortFileArguments {
   // Zero unless it is given.
   std::uint32_t record_size = 0;
   SchemaOptions schema;
+  pb::RecordFilter filter;
   record::KeyFieldMessages key;
   bool replace = false;
 };
@@ -116,11 +118,16 @@ sort::FileSortResult sort_file_with_progress(Context& context, sort::FileSortOpt
 void run_sort_file(Context& context, const SortFileArguments& arguments) {
   sort::FileSortOptions options = arguments.options;
   require_input(options.input_paths.empty() ? "" : options.input_paths.front());
-  const std::optional<pb::Schema> schema = arguments.schema.load(arguments.record_size);
-  if (arguments.record_size > 0) options.record_size = arguments.record_size;
-  if (schema) options.record_size = schema->record_size();
-  if (!arguments.key.empty())
-    options.key = record::convert_key_fields(record::resolve_key_names(schema.value_or(pb::Schema()), arguments.key));
+  pb::Schema schema = arguments.schema.load(arguments.record_size).value_or(pb::Schema());
+  if (schema.fields().empty())
+    schema.set_record_size(arguments.record_size > 0 ? arguments.record_size : record::kDefaultRecordSize);
+  options.record_size = schema.record_size();
+  record::KeyFieldMessages key = record::resolve_key_names(schema, arguments.key);
+  if (key.empty()) key.Add()->set_length(options.key.front().length);
+  options.key = record::convert_key_fields(key);
+  std::optional<record::RecordFilter> filter;
+  if (record::RecordFilter::is_needed(arguments.filter))
+    options.filter = &filter.emplace(arguments.filter, schema, key);
   const bool uses_stdout = io::is_standard_output(options.output_path);
   if (uses_stdout && context.is_json()) {
     throw InvalidInputError("--json and OUTPUT={} both need stdout", options.output_path.string());
@@ -128,7 +135,10 @@ void run_sort_file(Context& context, const SortFileArguments& arguments) {
   options.may_replace_output = arguments.replace;
   if (!arguments.replace) refuse_existing_output(options);
   const sort::FileSortResult result = sort_file_with_progress(context, options);
+  warn_of_unmatched_keys("--omit-keys-from", result.unmatched_omitted_keys);
   if (uses_stdout) return;
+  const bool may_drop =
+      options.unique != pb::keep_all || arguments.filter.has_condition() || arguments.filter.has_omitted_keys();
   context.print_committed_result(
       format_json(Json{{"state", "succeeded"},
                        {"record_count", result.tally.record_count},
@@ -139,7 +149,7 @@ void run_sort_file(Context& context, const SortFileArguments& arguments) {
                        {"spilled_bytes", result.spilled_bytes},
                        {"reread_bytes", result.reread_bytes}}),
       fmt::format("sorted {} records{} in {}, checksum {}\n", result.tally.record_count,
-                  options.unique == pb::keep_all ? "" : fmt::format(", {} dropped,", result.dropped_record_count),
+                  may_drop ? fmt::format(", {} dropped,", result.dropped_record_count) : "",
                   format_duration(Seconds(result.elapsed_seconds)), result.tally.format_checksum()));
 }
 
@@ -169,6 +179,9 @@ void add_sort_file_command(Context& context, Command root) {
   add_layout_options(command, options);
   add_key_option(command, arguments->key);
   add_unique_option(command, [&options](pb::UniqueMode mode) { options.unique = mode; });
+  add_filter_options(command, arguments->filter);
+  command.add_flag("--hex", "The file of --omit-keys-from has the fields' bytes in hex",
+                   [arguments] { arguments->filter.set_has_hex_keys(true); });
   command.add_option("--memory", "SIZE", "Limit for the whole process (default: 256MiB)", options.memory_bytes,
                      parse_size);
   command.add_option("--threads", "T", "Sorting threads (default: one per CPU, up to 8)", options.thread_count,

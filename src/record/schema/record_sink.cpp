@@ -84,7 +84,8 @@ std::unique_ptr<RecordSink> create_record_sink(OutputFormat format, const pb::Sc
   if (format == OutputFormat::kRecords) return std::make_unique<PlainRecordSink>(std::move(write_bytes));
   if (schema.fields().empty()) {
     throw InvalidInputError(
-        "CSV needs fields, but the records have no schema; pass --schema, or --format records for their bytes");
+        "CSV needs fields, but the records have no schema; pass --schema or --fields, or --format records for their "
+        "bytes");
   }
   return std::make_unique<CsvSink>(schema, format == OutputFormat::kSpreadsheetCsv, thread_count,
                                    std::move(write_bytes));

@@ -57,9 +57,14 @@ std::array<std::string, 256> list_code_page(const std::string& name) {
 
 bool is_valid_utf8(std::string_view bytes) {
   namespace pegtl = tao::pegtl;
-  char high_bits = 0;
-  for (const char byte : bytes) high_bits |= byte;
-  if ((high_bits & 0x80) == 0) return true;
+  std::uint64_t all_bits = 0;
+  std::string_view rest = bytes;
+  for (std::uint64_t word = 0; rest.size() >= sizeof word; rest.remove_prefix(sizeof word)) {
+    std::memcpy(&word, rest.data(), sizeof word);
+    all_bits |= word;
+  }
+  for (const unsigned char byte : rest) all_bits |= byte;
+  if ((all_bits & 0x8080808080808080) == 0) return true;
   pegtl::memory_input<pegtl::tracking_mode::lazy, pegtl::eol::lf, const char*> input(bytes.data(), bytes.size(), "");
   return pegtl::parse<pegtl::until<pegtl::eof, pegtl::utf8::any>>(input);
 }

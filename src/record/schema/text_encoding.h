@@ -1,6 +1,9 @@
 #pragma once
 
 #include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -32,6 +35,11 @@ class TextEncoding {
 
   // Removes trailing blanks and zero bytes.
   std::string_view trim_padding(std::string_view bytes) const {
+    for (std::uint64_t word = 0; bytes.size() >= sizeof word; bytes.remove_suffix(sizeof word)) {
+      std::memcpy(&word, bytes.end() - sizeof word, sizeof word);
+      word &= ~(blank_ * std::uint64_t{0x0101010101010101});
+      if (word != 0) return {bytes.data(), bytes.size() - std::countl_zero(word) / 8};
+    }
     while (!bytes.empty() && (bytes.back() & ~blank_) == 0) bytes.remove_suffix(1);
     return bytes;
   }

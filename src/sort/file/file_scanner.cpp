@@ -1,6 +1,7 @@
 #include "sort/file/file_scanner.h"
 
 #include <deque>
+#include <utility>
 
 #include "record/key_values.h"
 #include "util/concurrency/thread_group.h"
@@ -22,8 +23,11 @@ void run_on_threads(std::size_t thread_count, const std::function<void(const std
 
 }  // namespace
 
-record::Tally FileScanner::scan(const std::stop_token& stop) try {
-  run_on_threads(options_.thread_count, std::bind_front(&FileScanner::scan_chunks, this), stop);
+record::FilterTally FileScanner::scan(const std::stop_token& stop) try {
+  run_on_threads(
+      options_.thread_count,
+      std::bind_front(options_.filter != nullptr ? &FileScanner::filter_chunks : &FileScanner::scan_chunks, this),
+      stop);
   std::ranges::sort(withheld_chunks_, {}, &WithheldChunk::lowest_key);
   if (!withheld_chunks_.empty()) store_.raise_merge_limit(withheld_chunks_.front().lowest_key);
   const MutexLock lock(mutex_);
@@ -39,28 +43,38 @@ std::uint64_t FileScanner::rescan(const std::stop_token& stop) {
   return reread_bytes_;
 }
 
-void FileScanner::scan_chunks(const std::stop_token& stop) {
-  const Buffer tagged_records = buffers_->acquire(stop);
+// `finish_chunk` follows `read_chunk` once the chunk's buffer has been reused for a further read.
+void FileScanner::visit_chunks(std::size_t chunk_record_count, const std::function<void(const InputChunk&)>& read_chunk,
+                               const std::function<void()>& finish_chunk, const std::stop_token& stop) {
   std::deque<InputChunk> chunks;
   const auto read_ahead = [&] {
-    InputChunk chunk = input_.read_next(disk_, options_.chunk_record_count, buffers_->acquire(stop), stop);
+    InputChunk chunk = input_.read_next(disk_, chunk_record_count, buffers_->acquire(stop), stop);
     if (!chunk.records.empty()) chunks.push_back(std::move(chunk));
   };
   for (std::size_t count = 1; count < kBuffersPerThread; ++count) read_ahead();
   while (!chunks.empty()) {
-    const InputChunk& chunk = chunks.front();
-    const std::uint64_t first_ordinal = chunk.first_ordinal;
-    chunk.wait_for_records(stop);
-    const MergeLimit cut = cut_chooser_.choose_cut(chunk.records, first_ordinal);
+    chunks.front().wait_for_records(stop);
+    read_chunk(chunks.front());
+    chunks.pop_front();
+    read_ahead();
+    finish_chunk();
+  }
+}
+
+void FileScanner::scan_chunks(const std::stop_token& stop) {
+  const Buffer tagged_records = buffers_->acquire(stop);
+  Bytes batch;
+  const auto read_chunk = [&](const InputChunk& chunk) {
+    const MergeLimit cut = cut_chooser_.choose_cut(chunk.records, chunk.first_ordinal);
     record::Tally tally;
     const auto check_tile = [&](Bytes tile) {
-      const std::uint64_t ordinal = first_ordinal + tally.record_count;
+      const std::uint64_t ordinal = chunk.first_ordinal + tally.record_count;
       tally.add_consecutive(tile, format_.get_record_size(), ordinal);
       chunk.check_lines(tile);
       record::validate_keys(format_.get_fields(), tile, format_.get_record_size(), ordinal);
     };
     MergeLimit lowest_withheld = MergeLimit::make_infinite(format_);
-    const Bytes batch = tag_selected_records(chunk, tagged_records, check_tile, [&](const std::byte* record) {
+    batch = tag_selected_records(chunk, tagged_records, check_tile, [&](const std::byte* record) {
       const bool is_below_cut = cut.admits(record);
       if (!is_below_cut && lowest_withheld.admits(record)) {
         lowest_withheld =
@@ -68,14 +82,56 @@ void FileScanner::scan_chunks(const std::stop_token& stop) {
       }
       return is_below_cut;
     });
-    chunks.pop_front();
-    read_ahead();
-    store_.add_batch({&batch, 1}, stop);
     options_.report_chunk(tally.record_count);
     const MutexLock lock(mutex_);
-    tally_ += tally;
-    if (!lowest_withheld.is_infinite()) withheld_chunks_.push_back({first_ordinal, lowest_withheld.get_sort_key()});
-  }
+    tally_ += {.input = tally, .kept = tally, .projected = tally};
+    if (!lowest_withheld.is_infinite())
+      withheld_chunks_.push_back({chunk.first_ordinal, lowest_withheld.get_sort_key()});
+  };
+  visit_chunks(
+      options_.chunk_record_count, read_chunk,
+      [&] {
+        store_.add_batch({&batch, 1}, stop);
+      },
+      stop);
+}
+
+// A batch of the store collects the kept records of several chunks, so that its runs are as long as without a filter.
+void FileScanner::filter_chunks(const std::stop_token& stop) {
+  const record::RecordFilter& filter = *options_.filter;
+  const std::size_t record_size = format_.get_record_size();
+  const std::size_t input_size = filter.get_input_record_size();
+  const std::size_t batch_bytes = options_.chunk_record_count * format_.get_tagged_size();
+  const Buffer tagged_records = buffers_->acquire(stop);
+  std::byte* end = tagged_records.data();
+  const auto add_batch = [&] {
+    const Bytes batch(tagged_records.data(), std::exchange(end, tagged_records.data()));
+    store_.add_batch({&batch, 1}, stop);
+  };
+  record::FilteredBatch kept;
+  record::FilterTally tally;
+  const auto read_chunk = [&](const InputChunk& chunk) {
+    std::uint64_t ordinal = chunk.first_ordinal;
+    for (Bytes records = chunk.records; !records.empty();) {
+      const Bytes tile = filter.take_batch(records);
+      chunk.check_lines(tile);
+      filter.filter_batch(tile, ordinal, kept, &tally);
+      filter.validate_kept_keys(tile, ordinal, kept);
+      for (std::size_t index = 0; index < kept.ordinals.size(); ++index) {
+        if (end == tagged_records.data() + batch_bytes) add_batch();
+        std::memcpy(end, &kept.records[index * record_size], record_size);
+        record::store_ordinal(end + record_size, kept.ordinals[index]);
+        end += format_.get_tagged_size();
+      }
+      ordinal += tile.size() / input_size;
+    }
+    options_.report_chunk(ordinal - chunk.first_ordinal);
+  };
+  visit_chunks(
+      std::max<std::size_t>(1, batch_bytes / input_size), read_chunk, [] {}, stop);
+  add_batch();
+  const MutexLock lock(mutex_);
+  tally_ += tally;
 }
 
 // A change of the file since the first read fails the proof of the output, so the chunks are not tallied again.

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "record/query/record_filter.h"
 #include "sort/file/cut_chooser.h"
 #include "sort/file/file_input.h"
 #include "util/concurrency/buffer_pool.h"
@@ -25,10 +26,12 @@ class FileScanner {
     std::size_t sample_bytes = 0;
     // Called with the number of records in each chunk of the first read, from any thread.
     std::function<void(std::uint64_t)> report_chunk;
+    // Unless it is null, only what it keeps is added, and `format` is that of its output. It requires sample_bytes=0.
+    const record::RecordFilter* filter = nullptr;
   };
 
-  // `input`, `format`, `disk` and `store` must outlive the scanner. A buffer of `buffers` must hold a tagged chunk and
-  // 2 * kIoAlignment more bytes.
+  // `input`, `format`, `disk` and `store` must outlive the scanner. A buffer of `buffers` must hold a tagged chunk, or
+  // one input record if that is larger, and 2 * kIoAlignment more bytes.
   FileScanner(Options options, FileInput& input, const record::SortKeyFormat& format, io::Disk& disk,
               std::shared_ptr<BufferPool> buffers, RunStore& store)
       : options_(std::move(options)),
@@ -43,8 +46,8 @@ class FileScanner {
   // Both reads run on options.thread_count threads, for each of which the pool must have kBuffersPerThread buffers.
   // They throw IoError, InvalidRecordError, CancelledError, and the errors of the store.
 
-  // Reads the whole input, raises the store's merge limit to the lowest withheld key, and returns the input's tally.
-  record::Tally scan(const std::stop_token& stop);
+  // Reads the whole input, raises the store's merge limit to the lowest withheld key, and returns the tallies.
+  record::FilterTally scan(const std::stop_token& stop);
 
   // Adds the withheld records, in the order in which the merge needs them, raises its limit, and finishes the
   // store's input. Returns the bytes read.
@@ -58,7 +61,10 @@ class FileScanner {
     bool is_added = false;
   };
 
+  void visit_chunks(std::size_t chunk_record_count, const std::function<void(const InputChunk&)>& read_chunk,
+                    const std::function<void()>& finish_chunk, const std::stop_token& stop);
   void scan_chunks(const std::stop_token& stop);
+  void filter_chunks(const std::stop_token& stop);
   void rescan_chunks(const std::stop_token& stop);
   void finish_second_read(std::size_t withheld_index);
   template <typename VisitTile, typename IsSelected>
@@ -76,7 +82,7 @@ class FileScanner {
   std::atomic<std::uint64_t> reread_bytes_ = 0;
 
   Mutex mutex_;
-  record::Tally tally_ GUARDED_BY(mutex_);
+  record::FilterTally tally_ GUARDED_BY(mutex_);
   // The first read appends under mutex_, and then orders them by lowest_key. Later only is_added changes, under mutex_.
   std::vector<WithheldChunk> withheld_chunks_;
   // All withheld chunks before this index have been added.

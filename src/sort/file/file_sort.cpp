@@ -57,9 +57,13 @@ class ProgressReporter {
     if (report_) report_(progress_);
   }
 
+  void set_output_size(std::uint64_t record_count) {
+    const MutexLock lock(mutex_);
+    progress_.total_record_count = record_count;
+  }
+
   void set_written_records(std::uint64_t record_count) {
     const MutexLock lock(mutex_);
-    progress_.total_record_count = progress_.read_record_count;
     progress_.written_record_count = record_count;
     if (report_) report_(progress_);
   }
@@ -92,12 +96,18 @@ void validate_tallies(const record::Tally& input, const OutputSummary& summary) 
 
 FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& stop) try {
   const Stopwatch stopwatch;
-  const record::SortKeyFormat format(options.record_size, options.key);
+  const record::RecordFilter* const filter = options.filter;
+  const record::SortKeyFormat format =
+      filter != nullptr ? record::SortKeyFormat(filter->get_output_schema().record_size(), filter->project_key())
+                        : record::SortKeyFormat(options.record_size, options.key);
+  const std::size_t record_size = format.get_record_size();
   validate_options(options);
   FileTargets targets = resolve_file_targets(options.input_paths, options.output_path, options.temp_directories);
   FileInput input(options.input_paths,
                   {options.record_size, options.header_bytes, options.trailer_bytes, options.record_format});
-  const std::uint64_t record_count = input.get_record_count().value_or(0);
+  // As with a stream, the size of a filtered input is known only after the scan.
+  const bool has_record_count = input.get_record_count() && filter == nullptr;
+  const std::uint64_t record_count = has_record_count ? input.get_record_count().value_or(0) : 0;
   const MemoryPlan plan = plan_memory(options, format, record_count);
 
   // Input and output have a request queue of their own, which the runs do not share.
@@ -107,39 +117,43 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   io::Disk& file_disk = file_disks.get_disk(0);
   io::DiskSet run_disks(list_disks(targets.temp_directories));
   const std::uint64_t run_bytes = estimate_run_bytes(format, plan.store);
-  validate_free_space(file_disk, is_stream ? 0 : record_count * options.record_size, run_disks, run_bytes);
+  validate_free_space(file_disk, is_stream ? 0 : record_count * record_size, run_disks, run_bytes);
 
   const auto arena = std::make_shared<MemoryArena>(plan.store.memory_bytes + plan.buffer_count * plan.buffer_size);
   const auto buffers = std::make_shared<BufferPool>(arena, plan.buffer_size, plan.buffer_count);
   RunStore store(format, arena, run_disks, plan.store, stop);
-  ProgressReporter progress(options, record_count);
+  ProgressReporter progress(options, input.get_record_count().value_or(0));
   std::optional<OutputFile> output_file;
   std::optional<OutputStream> output_stream;
   const auto create_output = [&](std::uint64_t count) -> OutputSink* {
-    OutputFile::Options output_options{targets.output_path, options.record_size, count, plan.chunk_record_count,
+    OutputFile::Options output_options{targets.output_path, record_size, count, plan.chunk_record_count,
                                        std::bind_front(&ProgressReporter::set_written_records, &progress)};
     if (is_stream) return &output_stream.emplace(std::move(output_options), std::move(targets.output_stream), buffers);
     return &output_file.emplace(std::move(output_options), file_disk, buffers);
   };
   const bool may_reread = run_bytes > 0 && !has_dedicated_run_disks(run_disks, input, is_stream ? nullptr : &file_disk);
   FileScanner scanner({plan.chunk_record_count, plan.thread_count, may_reread ? plan.sample_bytes : 0,
-                       std::bind_front(&ProgressReporter::add_read_records, &progress)},
+                       std::bind_front(&ProgressReporter::add_read_records, &progress), filter},
                       input, format, file_disk, buffers, store);
 
   OutputSink* output = nullptr;
-  record::Tally input_tally;
+  record::FilterTally tally;
   ThreadGroup first_pass(stop);
   // On tmpfs, preallocating the output takes a third of the whole sort's time.
-  if (input.get_record_count()) {
+  if (has_record_count) {
     first_pass.spawn("preallocate",
                      [&](const std::stop_token& /*thread_stop*/) { output = create_output(record_count); });
   }
-  first_pass.spawn("scan", [&](const std::stop_token& thread_stop) { input_tally = scanner.scan(thread_stop); });
+  first_pass.spawn("scan", [&](const std::stop_token& thread_stop) { tally = scanner.scan(thread_stop); });
   first_pass.join();
+  tally.prove_conservation();
+  const record::UnmatchedKeys unmatched_keys =
+      filter != nullptr ? filter->check_omitted_keys() : record::UnmatchedKeys();
   if (output == nullptr) {
-    validate_free_space(file_disk, is_stream ? 0 : input_tally.record_count * options.record_size, run_disks, 0);
-    output = create_output(input_tally.record_count);
+    validate_free_space(file_disk, is_stream ? 0 : tally.projected.record_count * record_size, run_disks, 0);
+    output = create_output(tally.projected.record_count);
   }
+  progress.set_output_size(tally.projected.record_count);
   MergeResult result;
   std::uint64_t reread_bytes = 0;
   ThreadGroup threads(stop);
@@ -148,11 +162,15 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   });
   threads.spawn("reread", [&](const std::stop_token& thread_stop) { reread_bytes = scanner.rescan(thread_stop); });
   threads.join();
-  validate_tallies(input_tally, result.outputs.front());
+  validate_tallies(tally.projected, result.outputs.front());
   if (output_file) output_file->commit(options.may_replace_output, stop);
-  return {result.outputs.front().tally, result.run_count,
-          result.spilled_bytes,         reread_bytes,
-          stopwatch.get_seconds(),      result.outputs.front().dropped.tally().record_count()};
+  return {.tally = result.outputs.front().tally,
+          .run_count = result.run_count,
+          .spilled_bytes = result.spilled_bytes,
+          .reread_bytes = reread_bytes,
+          .elapsed_seconds = stopwatch.get_seconds(),
+          .dropped_record_count = tally.dropped.record_count + result.outputs.front().dropped.tally().record_count(),
+          .unmatched_omitted_keys = unmatched_keys};
 } catch (const io::NoSpaceError& error) {
   // The size of a stream is not known in advance.
   throw RefusedError("the output and the temporary files do not fit: {}; free space, or add a --temp-directory",

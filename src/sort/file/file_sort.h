@@ -6,13 +6,14 @@
 #include <stop_token>
 #include <vector>
 
+#include "record/query/record_filter.h"
 #include "record/sort_key.h"
 #include "record/tally.h"
 
 namespace pipesort::sort {
 
 struct FileSortProgress {
-  // Zero until a stream has ended.
+  // Of the input, and zero for a stream. Once records are written, it counts those that the filter has kept.
   std::uint64_t total_record_count = 0;
   std::uint64_t read_record_count = 0;
   std::uint64_t written_record_count = 0;
@@ -32,6 +33,8 @@ struct FileSortOptions {
   pb::RecordFormat record_format = pb::auto_detect;
   std::vector<record::KeyField> key = {{.offset = 0, .length = 10}};
   pb::UniqueMode unique = pb::keep_all;
+  // Unless it is null, only what it keeps is sorted, and its key replaces `key`.
+  const record::RecordFilter* filter = nullptr;
   // Limit for the whole process.
   std::size_t memory_bytes = 256 * kMiB;
   // Threads that sort. I/O and spilling have threads of their own.
@@ -50,7 +53,9 @@ struct FileSortResult {
   // Input that was read a second time instead of being spilled.
   std::uint64_t reread_bytes = 0;
   double elapsed_seconds = 0;
+  // By the filter and by `unique`.
   std::uint64_t dropped_record_count = 0;
+  record::UnmatchedKeys unmatched_omitted_keys;
 };
 
 // Sorts files stably. An output file gets its name only after it is proven and synced; until then it and all runs

@@ -26,12 +26,14 @@ constexpr std::size_t kMemoryBytesPerMergeThread = 52 * kMiB;
 
 MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyFormat& format,
                        std::uint64_t record_count) {
-  const std::size_t overhead_bytes = kProcessOverheadBytes + kKeyCopyCount * format.get_sort_key_size();
+  const std::size_t filter_bytes =
+      options.filter != nullptr ? options.filter->get_memory_bytes(options.thread_count) : 0;
+  const std::size_t overhead_bytes = kProcessOverheadBytes + kKeyCopyCount * format.get_sort_key_size() + filter_bytes;
   const std::size_t usable_bytes = options.memory_bytes - std::min(options.memory_bytes, overhead_bytes);
   const std::size_t target_batch_bytes = std::clamp(usable_bytes / 100, kMinBatchBytes, kMaxBatchBytes);
   MemoryPlan plan{.chunk_record_count = divide_rounding_up(target_batch_bytes, format.get_tagged_size())};
   const std::size_t batch_bytes = plan.chunk_record_count * format.get_tagged_size();
-  plan.buffer_size = round_up(batch_bytes, kIoAlignment) + 2 * kIoAlignment;
+  plan.buffer_size = round_up(std::max(batch_bytes, options.record_size), kIoAlignment) + 2 * kIoAlignment;
 
   const std::size_t heap_bytes =
       get_sort_heap_bytes(format, batch_bytes) + kKeyCopiesPerThread * format.get_sort_key_size();

@@ -1,4 +1,4 @@
-#include "client/key_lines.h"
+#include "record/query/key_lines.h"
 
 #include <algorithm>
 #include <array>
@@ -10,7 +10,7 @@
 #include "util/utf16.h"
 #include "util/utf8.h"
 
-namespace pipesort::client {
+namespace pipesort::record {
 namespace {
 
 constexpr std::string_view kDigits = "0123456789";
@@ -75,8 +75,8 @@ std::optional<std::string> extract_digits(std::string_view value) {
 
 }  // namespace
 
-std::vector<KeyLine> split_key_lines(std::string_view bytes) {
-  const std::string converted_text = convert_marked_utf16("--keys-from", bytes);
+std::vector<KeyLine> split_key_lines(std::string_view option, std::string_view bytes) {
+  const std::string converted_text = convert_marked_utf16(option, bytes);
   std::string_view text = converted_text;
   const char terminator = text.find('\n') == std::string_view::npos ? '\r' : '\n';
   std::vector<KeyLine> lines;
@@ -154,7 +154,7 @@ std::vector<std::string> remove_enclosing_quotes(std::vector<std::string> values
   return values;
 }
 
-bool has_scientific_notation(const std::vector<std::string>& values, std::span<const record::KeyField> fields) {
+bool has_scientific_notation(const std::vector<std::string>& values, std::span<const KeyField> fields) {
   for (std::size_t index = 0; index < values.size(); ++index) {
     if (fields[index].is_text() && is_scientific_notation(trim_characters(values[index], " ',;"))) return true;
   }
@@ -162,7 +162,7 @@ bool has_scientific_notation(const std::vector<std::string>& values, std::span<c
 }
 
 std::vector<std::vector<std::string>> list_original_spellings(const std::vector<std::string>& values,
-                                                              std::span<const record::KeyField> fields) {
+                                                              std::span<const KeyField> fields) {
   std::vector<std::string> plain_values = values;
   std::vector<std::string> padded_values = values;
   for (std::size_t index = 0; index < values.size(); ++index) {
@@ -177,4 +177,4 @@ std::vector<std::vector<std::string>> list_original_spellings(const std::vector<
   return spellings;
 }
 
-}  // namespace pipesort::client
+}  // namespace pipesort::record

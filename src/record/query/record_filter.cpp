@@ -1,0 +1,171 @@
+#include "record/query/record_filter.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "record/key_values.h"
+#include "record/record_copy.h"
+#include "record/schema/schema.h"
+#include "record/sort_key.h"
+#include "util/error.h"
+
+namespace pipesort::record {
+namespace {
+
+constexpr std::size_t kFilterBatchBytes = 32 * kKiB;
+
+void list_ordinals(std::span<const bool> is_kept, bool expected, std::uint64_t first_ordinal,
+                   std::vector<std::uint64_t>& ordinals) {
+  ordinals.resize(is_kept.size());
+  std::uint64_t* end = ordinals.data();
+  for (std::size_t index = 0; index < is_kept.size(); ++index) {
+    *end = first_ordinal + index;
+    end += is_kept[index] == expected ? 1 : 0;
+  }
+  ordinals.resize(end - ordinals.data());
+}
+
+}  // namespace
+
+FilterTally& FilterTally::operator+=(const FilterTally& other) {
+  input += other.input;
+  kept += other.kept;
+  dropped += other.dropped;
+  projected += other.projected;
+  return *this;
+}
+
+void FilterTally::prove_conservation() const {
+  if ((Tally(kept) += dropped) == input && projected.record_count == kept.record_count) return;
+  throw ProofError("the filter has kept {} records and dropped {}, which are not the {} of the input with checksum={}",
+                   projected.record_count, dropped.record_count, input.record_count, input.format_checksum());
+}
+
+RecordFilter::RecordFilter(const pb::RecordFilter& message, const pb::Schema& schema, const KeyFieldMessages& key)
+    : input_record_size_(schema.record_size()),
+      key_(key),
+      checked_key_fields_(convert_key_fields(key)),
+      output_schema_(schema),
+      parts_{{0, input_record_size_}} {
+  for (const KeyField& field : checked_key_fields_) validate_key_field(field, input_record_size_);
+  std::erase_if(checked_key_fields_, [](const KeyField& field) { return describe_valid_values(field.type).empty(); });
+  std::string_view option = "--where";
+  try {
+    if (message.has_condition()) condition_.emplace(schema, message.condition());
+    option = "--fields";
+    if (!message.fields().empty()) add_output_fields(schema, message.fields());
+  } catch (const InvalidInputError& error) {
+    throw InvalidInputError("{}: {}", option, error.what());
+  }
+  if (message.has_omitted_keys()) omitted_keys_.emplace(schema, key, message.omitted_keys(), message.has_hex_keys());
+  batch_record_count_ = std::clamp<std::size_t>(
+      kFilterBatchBytes / std::max<std::size_t>(input_record_size_, output_schema_.record_size()), 1,
+      Condition::kMaxBatchSize);
+}
+
+void RecordFilter::add_output_fields(const pb::Schema& schema,
+                                     const google::protobuf::RepeatedPtrField<std::string>& names) {
+  if (names.size() > kMaxSchemaFieldCount)
+    throw InvalidInputError("field_count={} exceeds the limit of {}", names.size(), kMaxSchemaFieldCount);
+  output_schema_.clear_fields();
+  parts_.clear();
+  std::uint64_t size = 0;
+  for (const std::string& name : names) {
+    pb::SchemaField& field = *output_schema_.add_fields() = resolve_field(schema, name);
+    if (parts_.empty() || parts_.back().offset + parts_.back().length != field.offset())
+      parts_.push_back({field.offset()});
+    parts_.back().length += field.length();
+    field.set_offset(size);
+    field.set_overlay(false);
+    size += field.length();
+    validate_record_size(size);
+  }
+  output_schema_.set_record_size(size);
+  validate_schema(output_schema_);
+}
+
+KeyFieldMessages RecordFilter::project_key() const {
+  KeyFieldMessages key = key_;
+  for (pb::KeyField& field : key) {
+    std::size_t output_offset = 0;
+    const auto part = std::ranges::find_if(parts_, [&](const Part& candidate) {
+      output_offset += candidate.length;
+      return candidate.offset <= field.offset() &&
+             std::size_t{field.offset()} + field.length() <= candidate.offset + candidate.length;
+    });
+    if (part == parts_.end()) {
+      throw InvalidInputError("--fields lacks the key {}; add it, or choose another --key",
+                              field.has_name() ? field.name() : format_key_field(convert_key_field(field)));
+    }
+    field.set_offset(output_offset - part->length + field.offset() - part->offset);
+  }
+  return key;
+}
+
+Bytes RecordFilter::take_batch(Bytes& records) const {
+  const std::size_t size = std::min(records.size(), batch_record_count_ * input_record_size_);
+  return std::exchange(records, records.subspan(size)).first(size);
+}
+
+void RecordFilter::filter_batch(Bytes records, std::uint64_t first_ordinal, FilteredBatch& output,
+                                FilterTally* tally) const {
+  // This pass reads the records in order, and leaves them in the cache for the others.
+  if (tally != nullptr) tally->input.add_consecutive(records, input_record_size_, first_ordinal);
+  std::array<bool, Condition::kMaxBatchSize> flags;
+  const std::span<bool> is_kept = std::span(flags).first(records.size() / input_record_size_);
+  std::ranges::fill(is_kept, true);
+  if (condition_) condition_->evaluate(records, first_ordinal, is_kept);
+  if (omitted_keys_) omitted_keys_->drop_records(records.data(), is_kept);
+  list_ordinals(is_kept, /*expected=*/true, first_ordinal, output.ordinals);
+  copy_parts(parts_, records, first_ordinal, output.ordinals, output.records);
+  if (tally == nullptr) return;
+
+  Tally projected;
+  projected.add_with_ordinals(output.records, output_schema_.record_size(), output.ordinals);
+  tally->projected += projected;
+  const auto add_whole_records = [&](std::span<const std::uint64_t> ordinals, Tally& sum) {
+    copy_parts(std::array{Part{0, input_record_size_}}, records, first_ordinal, ordinals, output.scratch_records);
+    sum.add_with_ordinals(output.scratch_records, input_record_size_, ordinals);
+  };
+  if (parts_.size() == 1 && parts_.front().length == input_record_size_) {
+    tally->kept += projected;
+  } else {
+    add_whole_records(output.ordinals, tally->kept);
+  }
+  list_ordinals(is_kept, /*expected=*/false, first_ordinal, output.scratch_ordinals);
+  add_whole_records(output.scratch_ordinals, tally->dropped);
+}
+
+void RecordFilter::validate_kept_keys(Bytes records, std::uint64_t first_ordinal, const FilteredBatch& batch) const {
+  if (checked_key_fields_.empty()) return;
+  for (const std::uint64_t ordinal : batch.ordinals) {
+    validate_keys(checked_key_fields_,
+                  records.subspan((ordinal - first_ordinal) * input_record_size_, input_record_size_),
+                  input_record_size_, ordinal);
+  }
+}
+
+void RecordFilter::copy_parts(std::span<const Part> parts, Bytes records, std::uint64_t first_ordinal,
+                              std::span<const std::uint64_t> ordinals, std::vector<std::byte>& output) const {
+  std::size_t output_size = 0;
+  for (const Part& part : parts) output_size += part.length;
+  output.resize(ordinals.size() * output_size);
+  if (ordinals.empty()) return;
+  std::byte* destination = output.data();
+  for (const Part& part : parts) {
+    const std::byte* const source = records.data() + part.offset;
+    run_with_record_copier(part.length, [=, input_size = input_record_size_](auto copy_part) {
+      for (std::size_t index = 0; index < ordinals.size(); ++index)
+        copy_part(destination + index * output_size, source + (ordinals[index] - first_ordinal) * input_size);
+    });
+    destination += part.length;
+  }
+}
+
+std::size_t RecordFilter::get_memory_bytes(std::size_t thread_count) const {
+  const std::size_t record_bytes = input_record_size_ + output_schema_.record_size() + 2 * sizeof(std::uint64_t);
+  return thread_count * batch_record_count_ * record_bytes + (omitted_keys_ ? omitted_keys_->get_memory_bytes() : 0);
+}
+
+}  // namespace pipesort::record

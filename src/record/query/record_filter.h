@@ -1,0 +1,94 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "proto/record_filter.pb.h"
+#include "record/query/condition.h"
+#include "record/query/omitted_keys.h"
+#include "record/tally.h"
+
+namespace pipesort::record {
+
+// What a filter has kept of one batch. Each thread reuses one, so that the buffers stay allocated and in its cache.
+struct FilteredBatch {
+  // Of the output's size.
+  std::vector<std::byte> records;
+  // For each of them: its ordinal in the input. Ascending.
+  std::vector<std::uint64_t> ordinals;
+  // For the filter's own use.
+  std::vector<std::byte> scratch_records;
+  std::vector<std::uint64_t> scratch_ordinals;
+};
+
+// The evidence that a filter has lost and invented no record. Each part is computed from its own copy of the bytes.
+struct FilterTally {
+  // These three are of whole input records.
+  Tally input;
+  Tally kept;
+  Tally dropped;
+  // Of the kept records, with only their kept fields. The output of the command must have this tally.
+  Tally projected;
+
+  FilterTally& operator+=(const FilterTally& other);
+  // Throws ProofError unless input = kept + dropped, and each kept record has been projected.
+  void prove_conservation() const;
+};
+
+// The stage that applies --where, --omit-keys-from and --fields to batches of records. All three refer to the input's
+// fields. Thread-safe.
+class RecordFilter {
+ public:
+  // `schema` needs only a record size. `key` is that of the sort or the dataset, and has resolved names. Throws
+  // InvalidInputError, whose message has no literal and no key.
+  RecordFilter(const pb::RecordFilter& message, const pb::Schema& schema, const KeyFieldMessages& key);
+
+  // Returns whether `message` can change any input.
+  static bool is_needed(const pb::RecordFilter& message) {
+    return message.has_condition() || message.has_omitted_keys() || !message.fields().empty();
+  }
+
+  std::size_t get_input_record_size() const { return input_record_size_; }
+  const pb::Schema& get_output_schema() const { return output_schema_; }
+  // Returns the key fields at their offsets in the output. Throws InvalidInputError if one is not kept.
+  KeyFieldMessages project_key() const;
+
+  // Removes the next batch from the front of the input `records`, and returns it. It fits in the CPU's cache.
+  Bytes take_batch(Bytes& records) const;
+
+  // Filters a batch whose records have consecutive ordinals, and adds it to `tally` unless that is null. Throws
+  // InvalidKeyError if the condition depends on an invalid value.
+  void filter_batch(Bytes records, std::uint64_t first_ordinal, FilteredBatch& output, FilterTally* tally) const;
+
+  // For a sort: throws InvalidKeyError for the first kept record of that batch with an invalid key.
+  void validate_kept_keys(Bytes records, std::uint64_t first_ordinal, const FilteredBatch& batch) const;
+
+  // Call it after the last batch, and before the output is committed. Throws as OmittedKeys::check_matches() does.
+  UnmatchedKeys check_omitted_keys() const { return omitted_keys_ ? omitted_keys_->check_matches() : UnmatchedKeys(); }
+
+  // Of the filter, and of a FilteredBatch for each thread.
+  std::size_t get_memory_bytes(std::size_t thread_count) const;
+
+ private:
+  // Consecutive bytes of the input that the output has. The output consists of these parts, in order.
+  struct Part {
+    std::size_t offset = 0;
+    std::size_t length = 0;
+  };
+
+  void add_output_fields(const pb::Schema& schema, const google::protobuf::RepeatedPtrField<std::string>& names);
+  void copy_parts(std::span<const Part> parts, Bytes records, std::uint64_t first_ordinal,
+                  std::span<const std::uint64_t> ordinals, std::vector<std::byte>& output) const;
+
+  const std::size_t input_record_size_;
+  const KeyFieldMessages key_;
+  // Those that can have invalid values.
+  std::vector<KeyField> checked_key_fields_;
+  pb::Schema output_schema_;
+  std::optional<Condition> condition_;
+  std::optional<OmittedKeys> omitted_keys_;
+  std::vector<Part> parts_;
+  std::size_t batch_record_count_ = 0;
+};
+
+}  // namespace pipesort::record
