@@ -44,7 +44,8 @@ Disk::Disk(const DiskOptions& options, std::unique_ptr<Device> device)
     : directory_(options.directory),
       io_timeout_(options.io_timeout),
       device_(std::move(device)),
-      dispatcher_(std::make_shared<DiskDispatcher>(directory_, io_timeout_, device_, FileSystemRole::kOwn)),
+      dispatcher_(std::make_shared<DiskDispatcher>(directory_, io_timeout_, device_, FileSystemRole::kOwn,
+                                                   options.max_queue_depth)),
       calls_(std::make_shared<CallQueue>(kDiskCallThreadCount)) {
   const auto file_system_id = std::make_shared<std::uint64_t>();
   const auto probe_directory = [file_system_id, directory = directory_, monitor = monitor_] {

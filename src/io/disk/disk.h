@@ -25,6 +25,8 @@ struct DiskOptions {
   std::filesystem::path emulation_file;
   // A request or system call that has not finished this long after its start marks the disk failed.
   Seconds io_timeout{60};
+  // Limits the requests that run at a time, and so their threads, to fewer than the device could take.
+  std::size_t max_queue_depth = SIZE_MAX;
 };
 
 // One disk directory with its request queue. Requests complete in any order: the scheduler prefers the request that
