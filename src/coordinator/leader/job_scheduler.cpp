@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <utility>
 
 #include "util/numeric.h"
 
@@ -21,32 +22,9 @@ bool are_exclusive(const JobRunner& first, const JobRunner& second) {
   return are_exclusive(first.get_descriptor(), second.get_descriptor());
 }
 
-// The result ends with a slash, or is empty for the export roots themselves.
-std::string get_export_path_prefix(const JobRunner& job) {
-  const std::filesystem::path directory = job.get_descriptor().paths.paths.front();
-  const std::string prefix = (directory / "").lexically_normal();
-  return prefix == "." ? "" : prefix;
-}
-
-// Only the workers know which relative path is the same as an absolute one.
-bool may_overlap(const std::string& first_prefix, const std::string& second_prefix) {
-  return first_prefix.starts_with('/') != second_prefix.starts_with('/') || first_prefix.starts_with(second_prefix) ||
-         second_prefix.starts_with(first_prefix);
-}
-
-// A symbolic link can give their parents another path. An export that a later job has overtaken all the same is refused
-// by the workers.
-bool have_same_name(const std::filesystem::path& first_prefix, const std::filesystem::path& second_prefix) {
-  return first_prefix.parent_path().filename() == second_prefix.parent_path().filename();
-}
-
-// Returns whether one prefix is absolute, and lacks the first component of the other. They are then equal only through
-// a symbolic link.
-bool are_in_other_directories(const std::string& first_prefix, const std::string& second_prefix) {
-  if (first_prefix.starts_with('/') == second_prefix.starts_with('/')) return false;
-  const std::string& absolute = first_prefix.starts_with('/') ? first_prefix : second_prefix;
-  const std::string& relative = first_prefix.starts_with('/') ? second_prefix : first_prefix;
-  return absolute.find('/' + relative.substr(0, relative.find('/') + 1)) == std::string::npos;
+// Only the workers know whether two other paths name one directory. They refuse a job that a later one has overtaken.
+std::string get_export_directory(const JobRunner& job) {
+  return (std::filesystem::path(job.get_descriptor().paths.paths.front()) / "").lexically_normal();
 }
 
 bool would_miss_deadline(const pb::JobStatus& status) {
@@ -77,28 +55,16 @@ JobScheduler::JobScheduler(std::vector<JobRunner*> jobs, std::size_t reserve_byt
 void JobScheduler::sort_by_rank() {
   const bool has_urgent_job = std::ranges::any_of(jobs_, &JobRunner::is_urgent);
   std::map<std::string, std::int32_t> waiting_ranks_by_name;
-  // Of the jobs with one prefix, the earliest stands for all, because the others wait for it.
-  std::map<std::string, const JobRunner*> later_jobs_by_prefix;
+  std::map<std::string, const JobRunner*> next_jobs_by_directory;
   for (auto job = jobs_.rbegin(); job != jobs_.rend(); ++job) {
     std::int32_t& rank = ranks_[*job] = (*job)->get_request().priority();
     const auto waiting = waiting_ranks_by_name.find((*job)->get_output_name());
     if (waiting != waiting_ranks_by_name.end()) rank = std::max(rank, waiting->second);
     if (changes_exports(**job)) {
-      const std::string prefix = get_export_path_prefix(**job);
-      for (const auto& [later_prefix, later_job] : later_jobs_by_prefix) {
-        const bool may_be_removed = later_job->get_request().has_unexport() && have_same_name(prefix, later_prefix);
-        if (!may_overlap(prefix, later_prefix) && !may_be_removed) continue;
-        // An export that has not begun is too recent for such an unexport in either order.
-        const bool selects_by_age = later_job->get_request().unexport().older_than_seconds() > 0;
-        if (selects_by_age && prefix != later_prefix && (*job)->is_waiting_for_input()) continue;
-        if ((*job)->is_waiting_for_input() && !may_be_removed &&
-            !later_job->get_request().unexport().has_older_than_seconds() &&
-            are_in_other_directories(prefix, later_prefix))
-          continue;
-        earlier_exports_[later_job] = *job;
-        rank = std::max(rank, ranks_.at(later_job));
+      if (const JobRunner* next_job = std::exchange(next_jobs_by_directory[get_export_directory(**job)], *job)) {
+        earlier_exports_[next_job] = *job;
+        rank = std::max(rank, ranks_.at(next_job));
       }
-      later_jobs_by_prefix[prefix] = *job;
     }
     for (const std::string& name : (*job)->get_record().pending_names()) {
       std::int32_t& waiting_rank = waiting_ranks_by_name.try_emplace(name, rank).first->second;

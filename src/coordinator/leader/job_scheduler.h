@@ -56,7 +56,7 @@ class JobScheduler {
   std::vector<JobRunner*> jobs_;
   // The highest priority among each job and those that wait for it.
   std::map<const JobRunner*, std::int32_t> ranks_;
-  // For an export or unexport: an earlier job that may change its directory.
+  // For an export or unexport: the previous job with the same directory.
   std::map<const JobRunner*, const JobRunner*> earlier_exports_;
   // They keep their turn against the jobs that are later in the order.
   std::vector<const JobRunner*> excluded_jobs_;
