@@ -151,10 +151,14 @@ class ExportJob final : public Job {
     }
   }
 
+  const std::string& get_owner() const {
+    return record_.status().owner().empty() ? record_.status().submitted_by() : record_.status().owner();
+  }
+
   bool is_own_export(const SelectedExport& selected) const {
     const std::string& job_id = context_.get_requested_job_id();
     if (!selected.generation.job_id().empty()) {
-      return selected.generation.job_id() == job_id && selected.generation.client() == record_.status().submitted_by();
+      return selected.generation.job_id() == job_id && selected.generation.client() == get_owner();
     }
     // A marker names no client, and another one may have used the same ID.
     return std::ranges::any_of(selected.directories, [&](const auto& entry) {
@@ -218,7 +222,7 @@ class ExportJob final : public Job {
     generation_.set_id(context_.generate_id());
     generation_.set_directory(request_.directory());
     generation_.set_job_id(context_.get_requested_job_id());
-    generation_.set_client(record_.status().submitted_by());
+    generation_.set_client(get_owner());
     generation_.set_dataset_id(dataset_->header().dataset_id());
     std::set<std::string> stored_paths;
     for (const auto& [worker, outcome] : inspections_) {

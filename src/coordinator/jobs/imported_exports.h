@@ -16,10 +16,10 @@ struct FileOfExport {
   std::string description;
 };
 
-// Returns a listed file that belongs to one of `export_ids`, and to none of `removed_part_ids`.
+// Returns a listed file that lies in one of the generations `export_ids`.
 std::optional<FileOfExport> find_file_of_exports(const TaskOutcomes& outcomes,
                                                  const std::set<std::uint64_t>& export_ids,
-                                                 const std::set<std::uint64_t>& removed_part_ids);
+                                                 const std::set<std::uint64_t>& removed_part_ids = {});
 
 // Throws InvalidInputError if a pattern matches different exports under one directory name, or only a part of an export
 // although the request selects no part.
