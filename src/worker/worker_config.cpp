@@ -19,6 +19,8 @@ namespace {
 constexpr std::size_t kCoveredDiskCount = 4;
 // Each further disk was measured to take 0.45 MiB.
 constexpr std::size_t kDisksPerMiB = 2;
+// With one request running and one waiting in the kernel, a disk delivers what one core can process.
+constexpr std::size_t kQueueDepthPerThread = 2;
 constexpr std::int64_t kMaxThreadCount = 4096;
 
 std::string get_worker_name(const ConfigTable& table, const std::string& host_name) {
@@ -124,6 +126,7 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
                                              config.disks.size()));
   }
   config.thread_count = table.get_integer("threads", 1, kMaxThreadCount, get_cpu_count());
+  for (io::DiskOptions& disk : config.disks) disk.max_queue_depth = kQueueDepthPerThread * config.thread_count;
   config.link_bytes_per_second = emulation.get_rate("link_bandwidth", 0);
   if (emulation.contains("link_file")) config.link_file = emulation.get_path("link_file");
   if (emulation.contains("uplink_file")) config.uplink_file = emulation.get_path("uplink_file");
