@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--source-factor", type=float, default=1.8, help="mean rate of a source over --share-mb")
     parser.add_argument("--source-spread", type=float, default=0.15)
     parser.add_argument("--slow-links", type=int, default=0, help="this many members have links of 0.8 x --share-mb")
+    parser.add_argument("--lossy-links", type=int, default=0, help="this many members' links lose 5%% of their packets")
     parser.add_argument("--slice-mb", type=float, default=0, help="send this much to one member per rack in turn")
     parser.add_argument("--page-size", type=int, default=16384)
     parser.add_argument("--send-pages", type=int, default=192)
@@ -91,7 +92,8 @@ def main() -> None:
         for uplink in rig.uplinks:
             rig.limit_link(uplink, share_rate * arguments.members / arguments.racks)
         for index, link in enumerate(rig.links):
-            rig.limit_link(link, share_rate * (0.8 if index < arguments.slow_links else OVERSUBSCRIPTION))
+            rate = share_rate * (0.8 if index < arguments.slow_links else OVERSUBSCRIPTION)
+            rig.limit_link(link, rate, 0.05 if index < arguments.lossy_links else 0)
         for seed in range(arguments.seed, arguments.seed + arguments.runs):
             for binary in binaries:
                 result = run_exchange(binary, rig, seed, arguments)
