@@ -177,8 +177,9 @@ class ExportJob final : public Job {
       throw RefusedError("export directory {} already holds a completed export; --replace replaces it",
                          request_.directory());
     }
-    // A user may have moved the link of a generation elsewhere. What remains of a plain export is unfinished.
-    return selected.is_plain();
+    // What remains of a plain export is unfinished. A generation without a link stays, because a user may have moved
+    // that link elsewhere, but one that all its holders lack has been deleted by hand.
+    return selected.is_plain() || (selected.directories.empty() && !selected.generation.holders().empty());
   }
 
   // Returns whether an earlier attempt of the job has exported the same records, and consumers see all of them.
@@ -207,7 +208,7 @@ class ExportJob final : public Job {
   void prepare_directories(const TaskOutcomes& outcomes) {
     inspections_ = outcomes;
     replaced_exports_ = select_exports(context_, registry_, task_, inspections_);
-    const std::set<std::string> inspected_workers(participants_.begin(), participants_.end());
+    const std::set<std::string> inspected_workers = list_completed_workers(inspections_);
     std::erase_if(replaced_exports_,
                   [&](const SelectedExport& selected) { return !should_replace(selected, inspected_workers); });
     if (try_keep_export()) return;
@@ -296,6 +297,8 @@ class ExportJob final : public Job {
     for (const auto& [worker, outcome] : outcomes) {
       for (const std::uint64_t part_id : get_export_result(outcome).part_ids())
         workers_by_part_id[part_id].insert(worker);
+      // Any marker stands for the whole of an empty export.
+      if (task_.marker().file_count() == 0 && !paths_.at(worker).empty()) workers_by_part_id[0].insert(worker);
     }
     std::set<std::set<std::string>> groups;
     for (const auto& [part_id, workers] : workers_by_part_id) {
