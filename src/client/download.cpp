@@ -6,11 +6,10 @@
 #include <set>
 
 #include "client/api_client.h"
-#include "client/dataset_reading.h"
+#include "client/dataset_group.h"
 #include "client/download_output.h"
-#include "client/pinned_dataset.h"
 #include "client/read_schedule.h"
-#include "client/record_selection.h"
+#include "client/record_merger.h"
 #include "client/reorder_buffer.h"
 #include "client/transfer.h"
 #include "io/file.h"
@@ -30,7 +29,6 @@ namespace {
 // The most files or partitions that are read at once.
 constexpr std::size_t kMaxStreamCount = 64;
 constexpr std::size_t kSingleDiskReaderBytes = 16 * kMiB;
-constexpr std::size_t kLookupReaderBytes = 32 * kMaxFetchBytes;
 constexpr std::size_t kReadAheadStripesPerFile = 2;
 constexpr std::size_t kMaxFormatThreadCount = 8;
 // The rest of the arena absorbs fragmentation.
@@ -100,28 +98,28 @@ class OutputStages {
   std::optional<record::FilteredSink> filtered_sink_;
 };
 
+// Copies the selected records of a single dataset, with many streams.
 class Downloader {
  public:
   // Records go to `sink` in order, or if that is null, directly to `output`, which must then be seekable.
-  Downloader(Transfer& transfer, PinnedDataset& dataset, const pb::DatasetHeader& header, const DownloadOutput& output,
-             record::RecordSink* sink)
+  Downloader(Transfer& transfer, const DatasetGroup& group, const DownloadOutput& output, record::RecordSink* sink)
       : transfer_(transfer),
-        dataset_(dataset),
-        manifest_(dataset.get_manifest()),
-        header_(header),
+        group_(group),
+        manifest_(group.get_dataset(0).get_manifest()),
         output_(output),
         sink_(sink) {}
 
-  void download(const DownloadOptions& options, const std::stop_token& stop) {
-    avoids_unreachable_holders_ = true;
-    select_ranges(options, stop);
-    avoids_unreachable_holders_ = options.key_lines.has_value();
+  void download(std::vector<FoundRecords> selection, bool is_whole, const std::stop_token& stop) {
+    const pb::DatasetHeader& header = manifest_.header();
+    for (auto& [range, content] : selection) {
+      ranges_.push_back(range);
+      range_contents_.push_back(std::move(content));
+      output_offsets_.push_back(output_offsets_.back() + range.record_count * header.record_size());
+    }
     transfer_.set_total_bytes(output_offsets_.back());
     if (!ranges_.empty()) sink_ == nullptr ? download_to_file(stop) : download_to_stream(stop);
-    if (selects_all_records(options) && header_.has_checksum()) {
-      verify_checksum("dataset " + header_.name(), transfer_.get_tally(), header_.tally());
-    }
-    if (sink_ != nullptr) sink_->finish();
+    if (is_whole && header.has_checksum())
+      verify_checksum("dataset " + header.name(), transfer_.get_tally(), header.tally());
   }
 
  private:
@@ -139,47 +137,6 @@ class Downloader {
     // Set unless the partition is striped. `records` then counts from the start of this file.
     std::optional<int> file_index = std::nullopt;
   };
-
-  // Calls `read`, and after each failure again with the current sources: a connection may have broken, a worker may
-  // have returned, or a repair may have moved a file. `read` advances `position`. The second failure at one position is
-  // final.
-  void read_with_retries(const std::function<void(const Sources&)>& read, const std::uint64_t& position,
-                         const std::stop_token& stop) const {
-    for (std::optional<std::uint64_t> failed_position;; dataset_.refresh(stop)) {
-      dataset_.get_sources()->lease->throw_if_refused();
-      try {
-        return read(*dataset_.get_sources());
-      } catch (const UnavailableError&) {
-        if (std::exchange(failed_position, position) == position) throw;
-      }
-    }
-  }
-
-  KeySearch::RecordFetcher make_fetcher(const Sources& sources) const {
-    return [this, &sources](const pb::Partition& partition, std::uint64_t first_record, std::uint64_t record_count,
-                            const std::stop_token& fetch_stop) {
-      const auto reader = create_reader(sources, partition, first_record, record_count, kLookupReaderBytes, fetch_stop);
-      std::string records;
-      while (const Buffer buffer = reader->read_next(fetch_stop))
-        records.append(reinterpret_cast<const char*>(buffer.data()), buffer.size());
-      return records;
-    };
-  }
-
-  void select_ranges(const DownloadOptions& options, const std::stop_token& stop) {
-    const auto run_search = [&](const std::function<void(KeySearch&)>& search, const std::uint64_t& position) {
-      const auto search_sources = [&](const Sources& sources) {
-        KeySearch key_search(*sources.manifest, make_fetcher(sources));
-        search(key_search);
-      };
-      read_with_retries(search_sources, position, stop);
-    };
-    for (auto& [range, content] : select_records(manifest_, header_, options, run_search, stop)) {
-      ranges_.push_back(range);
-      range_contents_.push_back(std::move(content));
-      output_offsets_.push_back(output_offsets_.back() + range.record_count * manifest_.header().record_size());
-    }
-  }
 
   void download_to_file(const std::stop_token& stop) {
     std::vector<Section> sections = list_sections();
@@ -242,6 +199,7 @@ class Downloader {
       std::uint64_t offset = section.output_offset;
       const auto copy_records = [&](Bytes records) {
         const record::Tally tally = transfer_.add_records(records);
+        group_.get_dataset(0).record_read(/*local_user=*/"", records.size());
         write(index, std::exchange(offset, offset + records.size()), records, stream_stop);
         const MutexLock lock(tally_mutex);
         range_tallies[section.range_index] += tally;
@@ -251,8 +209,8 @@ class Downloader {
       std::uint64_t copied_count = 0;
       const auto copy_rest = [&](const Sources& sources) {
         const auto open_reader = [&](const pb::Partition& content) {
-          return create_reader(sources, content, range.first_record + copied_count, range.record_count - copied_count,
-                               reader_bytes, stream_stop);
+          return group_.create_reader(sources, content, range.first_record + copied_count,
+                                      range.record_count - copied_count, reader_bytes, stream_stop);
         };
         const pb::Partition& partition = sources.manifest->partitions(range.partition_index);
         // A reader copies the replicas of all files of its partition, which for each file would take quadratic time.
@@ -264,7 +222,7 @@ class Downloader {
           copied_count += records.size() / manifest_.header().record_size();
         }
       };
-      read_with_retries(copy_rest, copied_count, stream_stop);
+      group_.read_with_retries(0, copy_rest, copied_count, stream_stop);
     };
     const bool needs_reads = std::ranges::any_of(range_contents_, &std::string::empty);
     run_in_parallel(sections.size(), needs_reads ? stream_count : 1, copy_section, stop);
@@ -305,28 +263,10 @@ class Downloader {
     return sections;
   }
 
-  std::unique_ptr<storage::PartitionReader> create_reader(const Sources& sources, const pb::Partition& partition,
-                                                          std::uint64_t first_record, std::uint64_t record_count,
-                                                          std::size_t memory_bytes, const std::stop_token& stop) const {
-    const storage::PartitionReader::Options options{.dataset_id = manifest_.header().dataset_id(),
-                                                    .record_size = manifest_.header().record_size(),
-                                                    .first_record = first_record,
-                                                    .record_count = record_count,
-                                                    .memory_bytes = memory_bytes,
-                                                    .parity = sources.parity,
-                                                    .avoids_unreachable_holders = avoids_unreachable_holders_};
-    return std::make_unique<storage::PartitionReader>(transfer_.get_context(), options, partition, sources.addresses,
-                                                      stop);
-  }
-
   Transfer& transfer_;
-  PinnedDataset& dataset_;
-  // Set while there is a reader for each key. It changes only while no stream runs.
-  bool avoids_unreachable_holders_ = false;
+  const DatasetGroup& group_;
   // Its placement may be outdated.
   const pb::Manifest& manifest_;
-  // That of the manifest, with the schema that the options select.
-  const pb::DatasetHeader& header_;
   const DownloadOutput& output_;
   record::RecordSink* const sink_;
   std::vector<RecordRange> ranges_;
@@ -342,17 +282,10 @@ DownloadResult download_dataset(ApiClient& api, net::Transport& transport, const
                                 const std::stop_token& stop) {
   refuse_imported_output(api, options.output_path, stop);
   Transfer transfer(transport);
-  PinnedDataset dataset(api, transfer.get_context(), options.name, /*dataset_id=*/std::nullopt, stop);
-  std::uint64_t recorded_bytes = 0;
-  const auto on_progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
-    dataset.record_read(/*local_user=*/"", done_bytes - std::exchange(recorded_bytes, done_bytes));
-    if (options.on_progress) options.on_progress(done_bytes, total_bytes);
-  };
-  transfer.start(dataset.get_manifest().header().record_size(), on_progress);
+  DatasetGroup group(api, transfer.get_context(), options, stop);
+  const pb::DatasetHeader& header = group.get_header();
+  transfer.start(header.record_size(), options.on_progress);
   std::unique_ptr<DownloadOutput> output;
-  pb::DatasetHeader header = dataset.get_manifest().header();
-  if (const auto schema = options.load_schema ? options.load_schema(header.record_size()) : std::nullopt)
-    *header.mutable_schema() = *schema;
   OutputStages stages(header, options, [&output, offset = std::uint64_t{0}](Bytes bytes) mutable {
     output->write(std::exchange(offset, offset + bytes.size()), bytes);
   });
@@ -360,15 +293,21 @@ DownloadResult download_dataset(ApiClient& api, net::Transport& transport, const
     // Opening a FIFO waits for its reader, so the lease must be renewed meanwhile.
     output = std::make_unique<DownloadOutput>(options.output_path);
     // A lookup that finds nothing is reported too.
-    dataset.record_read(/*local_user=*/"", /*byte_count=*/0);
-    const bool needs_sink = !output->is_seekable() || stages.changes_records();
-    Downloader(transfer, dataset, header, *output, needs_sink ? &stages.get_sink() : nullptr)
-        .download(options, work_stop);
+    for (std::size_t index = 0; index < group.get_size(); ++index)
+      group.get_dataset(index).record_read(/*local_user=*/"", /*byte_count=*/0);
+    std::vector<std::vector<FoundRecords>> selections = group.select_records(options, work_stop);
+    if (group.get_size() > 1) {
+      merge_selections(group, std::move(selections), transfer, stages.get_sink(), work_stop);
+    } else {
+      const bool needs_sink = !output->is_seekable() || stages.changes_records();
+      Downloader(transfer, group, *output, needs_sink ? &stages.get_sink() : nullptr)
+          .download(std::move(selections.front()), selects_all_records(options), work_stop);
+    }
+    stages.get_sink().finish();
   };
   try {
-    run_with_keep_alive(
-        download, dataset.get_sources()->lease->get_renewal_interval(),
-        [&](const std::stop_token& call_stop) { dataset.get_sources()->lease->renew(call_stop); }, stop);
+    run_with_keep_alive(download, group.get_dataset(0).get_sources()->lease->get_renewal_interval(),
+                        std::bind_front(&DatasetGroup::renew_leases, &group), stop);
   } catch (const storage::RemoteReplicaError& error) {
     throw Error(ErrorCode::kFailed, "{}", error.what());
   } catch (const record::InvalidKeyError& error) {
@@ -377,8 +316,7 @@ DownloadResult download_dataset(ApiClient& api, net::Transport& transport, const
   }
   const DownloadResult result = stages.get_result(transfer.get_tally());
   // The records may have left the workers before these learned of a revocation.
-  dataset.get_sources()->lease->release();
-  dataset.get_sources()->lease->throw_if_refused();
+  group.release_leases();
   // The file may have been imported during the download.
   refuse_imported_output(api, options.output_path, stop);
   output->commit();

@@ -21,6 +21,7 @@ namespace pipesort::client {
 class ApiClient;
 
 struct DownloadOptions {
+  // Or a pattern, whose datasets are merged by key.
   std::string name;
   // "-" for standard output. A regular file appears atomically, by rename.
   std::string output_path;

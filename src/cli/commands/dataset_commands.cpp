@@ -100,7 +100,10 @@ void add_get_command(Context& context, Command root) {
        "get output - --equals 4111111111111111 --from -12.50 --to 100", "get output cards.csv --keys-from cards.txt"});
   const auto arguments = std::make_shared<GetArguments>();
   client::DownloadOptions* const options = &arguments->options;
-  command.add_string("NAME", "", "Dataset to read", options->name).require();
+  command
+      .add_string("NAME", "", "Dataset to read, or a pattern such as 'night-*', whose datasets are merged by key",
+                  options->name)
+      .require();
   command.add_path("FILE", "", "Appears atomically; - is stdout", options->output_path).require();
   command.add_option("--partition", "K", "Only this partition, counted from 0", options->partition_index,
                      make_range_parser(0, kMaxUint32));

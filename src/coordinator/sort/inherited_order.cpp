@@ -17,25 +17,13 @@ std::string describe_key(const pb::DatasetHeader& header) {
   return fmt::format("input {} is sorted by key={}", header.name(), fmt::join(fields, ","));
 }
 
-// Inputs without a schema do not count.
 void inherit_schema(const ManifestLookup& get_manifest, pb::SortRequest& request) {
-  const bool has_own_schema = request.has_schema();
-  if (has_own_schema) {
-    record::validate_schema(request.schema(), get_manifest(list_inputs(request).front())->header().record_size());
-  }
-  std::string source_name;
-  for (const std::string& name : list_inputs(request)) {
-    const ManifestPointer input = get_manifest(name);
-    if (has_own_schema || !input->header().has_schema()) continue;
-    if (source_name.empty()) {
-      source_name = name;
-      *request.mutable_schema() = input->header().schema();
-    }
-    const std::string difference = record::describe_schema_difference(request.schema(), input->header().schema());
-    if (difference.empty()) continue;
-    throw InvalidInputError("inputs {} and {} have conflicting schemas: {}; choose one with --schema", source_name,
-                            name, difference);
-  }
+  const std::vector<std::string> inputs = list_inputs(request);
+  if (request.has_schema())
+    return record::validate_schema(request.schema(), get_manifest(inputs.front())->header().record_size());
+  record::SchemaChoice choice;
+  for (const std::string& name : inputs) choice.add_input(get_manifest(name)->header());
+  if (const std::optional<pb::Schema>& schema = choice.get_schema()) *request.mutable_schema() = *schema;
 }
 
 void inherit_key(std::span<const ManifestPointer> sorted_inputs, pb::SortRequest& request) {

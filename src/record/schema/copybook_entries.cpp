@@ -1,6 +1,7 @@
 #include "record/schema/copybook_entries.h"
 
 #include <algorithm>
+#include <array>
 #include <tao/pegtl.hpp>
 
 #include "record/schema/copybook_source.h"

@@ -3,6 +3,7 @@
 #include <strings.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "record/schema/text_encoding.h"

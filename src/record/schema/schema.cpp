@@ -56,6 +56,21 @@ std::string describe_field(const pb::SchemaField& field) {
       field.scale() == 0 ? "" : fmt::format(" with scale={}", field.scale()), field.overlay() ? " as an overlay" : "");
 }
 
+// Returns an empty string if there is none.
+std::string describe_schema_difference(const pb::Schema& left, const pb::Schema& right) {
+  if (&TextEncoding::get(left.encoding()) != &TextEncoding::get(right.encoding())) {
+    return fmt::format("encoding {:?} against {:?}", left.encoding(), right.encoding());
+  }
+  for (int index = 0; index < std::max(left.fields_size(), right.fields_size()); ++index) {
+    const auto describe = [index](const pb::Schema& schema) {
+      return index < schema.fields_size() ? "field " + describe_field(schema.fields(index)) : "no further field";
+    };
+    if (normalize_field_name(describe(left)) != normalize_field_name(describe(right)))
+      return fmt::format("{} against {}", describe(left), describe(right));
+  }
+  return "";
+}
+
 const pb::SchemaField* find_field(const pb::Schema& schema, std::string_view name) {
   const std::string normalized_name = normalize_field_name(name);
   const auto field = std::ranges::find_if(schema.fields(), [&](const pb::SchemaField& candidate) {
@@ -74,7 +89,7 @@ const pb::SchemaField& get_field(const pb::Schema& schema, std::string_view name
   std::vector<std::string_view> names;
   for (const pb::SchemaField& field : schema.fields()) names.push_back(field.name());
   // A name from a copybook may have got a qualifier or a subscript.
-  std::ranges::stable_partition(names, [part = normalize_field_name(name)](std::string_view candidate) {
+  std::stable_partition(names.begin(), names.end(), [part = normalize_field_name(name)](std::string_view candidate) {
     return normalize_field_name(candidate).find(part) != std::string::npos;
   });
   throw InvalidInputError("unknown field {:?}; the schema has {}{}", name,
@@ -173,18 +188,16 @@ pb::Schema get_schema(const pb::DatasetHeader& header) {
   return schema;
 }
 
-std::string describe_schema_difference(const pb::Schema& left, const pb::Schema& right) {
-  if (&TextEncoding::get(left.encoding()) != &TextEncoding::get(right.encoding())) {
-    return fmt::format("encoding {:?} against {:?}", left.encoding(), right.encoding());
+void SchemaChoice::add_input(const pb::DatasetHeader& header) {
+  if (!header.has_schema()) return;
+  if (!schema_) {
+    schema_ = header.schema();
+    source_name_ = header.name();
+  } else if (const std::string difference = describe_schema_difference(*schema_, header.schema());
+             !difference.empty()) {
+    throw InvalidInputError("inputs {} and {} have conflicting schemas: {}; choose one with --schema", source_name_,
+                            header.name(), difference);
   }
-  for (int index = 0; index < std::max(left.fields_size(), right.fields_size()); ++index) {
-    const auto describe = [index](const pb::Schema& schema) {
-      return index < schema.fields_size() ? "field " + describe_field(schema.fields(index)) : "no further field";
-    };
-    if (normalize_field_name(describe(left)) != normalize_field_name(describe(right)))
-      return fmt::format("{} against {}", describe(left), describe(right));
-  }
-  return "";
 }
 
 pb::SchemaField parse_field_position(std::string_view text) {

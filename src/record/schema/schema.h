@@ -1,6 +1,6 @@
 #pragma once
 
-#include <span>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -45,8 +45,17 @@ void validate_schema(const pb::Schema& schema, std::uint32_t record_size);
 // Returns the schema of a dataset, which has its record size even if it has no fields.
 pb::Schema get_schema(const pb::DatasetHeader& header);
 
-// Describes the first difference between two schemas. Returns an empty string if there is none.
-std::string describe_schema_difference(const pb::Schema& left, const pb::Schema& right);
+// Finds the schema of several datasets that are read together. Those without one do not count.
+class SchemaChoice {
+ public:
+  // Throws if the schema differs from that of an earlier input, and names the first difference.
+  void add_input(const pb::DatasetHeader& header);
+  const std::optional<pb::Schema>& get_schema() const { return schema_; }
+
+ private:
+  std::optional<pb::Schema> schema_;
+  std::string source_name_;
+};
 
 // Parses OFFSET:LENGTH[:TYPE], without checking it against a record. The result has no name.
 pb::SchemaField parse_field_position(std::string_view text);
