@@ -55,6 +55,8 @@ SCENARIOS = {
     "slow-disk-replicated": f"{REPLICATED} --fault slow-disk --fault-seconds 10",
     "slow-node-10": "ratio --fault slow-node --fault-seconds 10",
     "slow-node-replicated": f"{REPLICATED} --fault slow-node --fault-seconds 30",
+    "parity-slow-node": f"{PARITY} --fault slow-node:factor=10 --fault-seconds 40",
+    "slow-cpu": "ratio --fault slow-cpu --fault-seconds 40",
     "slow-link-stays": "ratio --fault slow-link",
     "slow-link-only-sends": "ratio --parity --fault slow-link",
     "slow-link-leaves": f"{PARITY} --fault slow-link",

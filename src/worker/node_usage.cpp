@@ -27,6 +27,7 @@ pb::NodeUsage measure_usage(const io::DiskSet& disks, const net::Transport& tran
   pb::NodeUsage usage;
   for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
     *usage.add_disks() = disks.get_disk(index).get_usage();
+    usage.add_queued_write_bytes(disks.get_disk(index).get_queued_bytes(io::IoDirection::kWrite));
   }
   const net::LinkUsage link = transport.get_link_usage();
   usage.set_link_bytes_sent(link.bytes_sent);
@@ -56,6 +57,7 @@ pb::NodeUsage subtract_usage(pb::NodeUsage usage, const pb::NodeUsage& start) {
   usage.set_uplink_bytes_received(usage.uplink_bytes_received() - start.uplink_bytes_received());
   usage.set_cpu_seconds(usage.cpu_seconds() - start.cpu_seconds());
   usage.clear_blocked_seconds();
+  usage.clear_queued_write_bytes();
   return usage;
 }
 

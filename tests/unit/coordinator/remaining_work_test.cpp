@@ -66,6 +66,18 @@ TEST_F(RemainingWorkTest, SlowDiskOfReplicatedInputCostsItsShareOfTheBandwidth) 
   EXPECT_DOUBLE_EQ(estimate_seconds(), 200 * 8 / 7.25);
 }
 
+TEST_F(RemainingWorkTest, StragglerPacesBothPassesAtItsMeasuredRate) {
+  work_.members[2].measured_seconds = {.scan = 150, .merge = 400};
+  EXPECT_DOUBLE_EQ(estimate_seconds(), 550);
+}
+
+TEST_F(RemainingWorkTest, SyncLastsAsLongAsTheWritesThatAreQueuedOnTheSlowestDisk) {
+  for (MemberWork& member : work_.members)
+    member = {.member_index = member.member_index, .disks = {2, {.queued_write_bytes = 5}}};
+  rates_[2][1].current = 0.01;
+  EXPECT_DOUBLE_EQ(estimate_seconds(), 500);
+}
+
 TEST_F(RemainingWorkTest, SlowLinkPacesBothPassesExceptForTheFinalOutput) {
   work_.members[2].link_seconds = {.scan = 500, .merge = 300};
   EXPECT_DOUBLE_EQ(estimate_seconds(), 500 + 300 + 20);

@@ -38,7 +38,22 @@ PassSeconds estimate_member_seconds(const MemberWork& member, std::span<const Di
   return {scan_bytes / total_rate, std::max(run_seconds, merge_bytes / total_rate)};
 }
 
+double estimate_sync_seconds(const MemberWork& member, std::span<const DiskRate> rates) {
+  double seconds = 0;
+  for (std::size_t index = 0; index < member.disks.size(); ++index) {
+    if (rates[index].current > 0)
+      seconds = std::max(seconds, member.disks[index].queued_write_bytes / rates[index].current);
+  }
+  return seconds;
+}
+
 }  // namespace
+
+double MemberWork::get_scan_bytes() const {
+  double bytes = rebuild_bytes;
+  for (const DiskWork& disk : disks) bytes += disk.first_read_bytes;
+  return bytes;
+}
 
 PassSeconds predict_mean_seconds(const RemainingWork& work, double disk_time_factor) {
   if (work.members.empty()) return {};
@@ -76,8 +91,10 @@ PassSeconds predict_mean_seconds(const RemainingWork& work, double disk_time_fac
 
 double WorkSeconds::get_total(double scan_factor, double merge_factor) const {
   // Disks that are faster than their calibration also shorten the times at the current rates.
-  return std::max(std::min(1.0, scan_factor) * std::max(slowest.scan, mean.scan), scan_factor * model.scan) +
-         std::max(std::min(1.0, merge_factor) * std::max(slowest.merge, mean.merge), merge_factor * model.merge);
+  return std::max({std::min(1.0, scan_factor) * std::max(slowest.scan, mean.scan), scan_factor * model.scan,
+                   measured.scan}) +
+         std::max({std::min(1.0, merge_factor) * std::max(slowest.merge, mean.merge), merge_factor * model.merge,
+                   measured.merge});
 }
 
 bool WorkSeconds::has_laggard(double time_factor) const {
@@ -86,7 +103,8 @@ bool WorkSeconds::has_laggard(double time_factor) const {
   const double later_seconds = mean.scan > 0 ? 0 : final_seconds;
   const double slowest_seconds = slowest.*pass - later_seconds;
   const double mean_seconds = std::max(mean.*pass, time_factor * model.*pass) - later_seconds;
-  return slowest_seconds > 0 && is_slow(mean_seconds / slowest_seconds, /*typical_rate=*/1);
+  return (slowest_seconds > 0 && is_slow(mean_seconds / slowest_seconds, /*typical_rate=*/1)) ||
+         measured.*pass > kSlowFactor * (mean_seconds + later_seconds);
 }
 
 RemainingWork correct_spills(RemainingWork start, const RemainingWork& end) {
@@ -124,6 +142,9 @@ WorkSeconds estimate_work_seconds(const RemainingWork& work, const RoundRates& r
         estimate_member_seconds(member, rates[member.member_index], std::isfinite(work.reads_per_moved_byte));
     seconds.slowest = {std::max({seconds.slowest.scan, own.scan, member.link_seconds.scan}),
                        std::max({seconds.slowest.merge, own.merge, member.link_seconds.merge + final_seconds})};
+    seconds.measured = {std::max(seconds.measured.scan, member.measured_seconds.scan),
+                        std::max({seconds.measured.merge, member.measured_seconds.merge,
+                                  estimate_sync_seconds(member, rates[member.member_index])})};
   }
   return seconds;
 }

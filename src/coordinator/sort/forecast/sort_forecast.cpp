@@ -6,7 +6,6 @@
 
 #include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/sort_progress.h"
-#include "coordinator/tasks/job_support.h"
 #include "plan/cost_model.h"
 #include "util/median.h"
 
@@ -40,18 +39,16 @@ void SortForecast::start_round(const RoundMembers& members, std::optional<plan::
 
 void SortForecast::end_round() {
   round_.reset();
-  round_end_seconds_ = context_.get_seconds();
+  restoration_ = {};
   next_round_key_.reset();
 }
 
-void SortForecast::update_estimate() {
+void SortForecast::update_estimate(const PreCommit* pre_commit) {
   if (context_.get_membership().is_awaiting_workers()) return;
   update_next_round();
   const double round_seconds = round_ ? estimate_round_seconds(*round_) : 0;
   if (round_) time_factor_ = round_->forecast.get_later_time_factor();
-  const bool is_committing = !round_ && next_round_seconds_ == 0;
-  const double restoration_seconds =
-      std::max(0.0, restoration_seconds_ - (is_committing ? context_.get_seconds() - round_end_seconds_ : 0));
+  const double restoration_seconds = estimate_restoration_seconds(pre_commit);
   const double elapsed_seconds = is_lower_bound() ? 0 : context_.get_seconds() - update_seconds_;
   update_seconds_ = context_.get_seconds();
   remaining_seconds_ =
@@ -134,7 +131,15 @@ double SortForecast::count_finished_records_after_round() const {
   const int range_count = std::max(1, plan.members_size() - plan.scan_only_member_indexes_size());
   if (!plan.is_truncated() || round_->members.count_unsealed_members() == 0) {
     const double round_count = record_count - static_cast<double>(count_finished_records(progress_));
-    return finished_count + round_count * static_cast<double>(receiver_indexes.size()) / range_count;
+    const double range_record_count = round_count / range_count;
+    for (const std::uint32_t index : receiver_indexes) {
+      const pb::RoundProgress& progress = round_->members.get_progress(index);
+      // A whole range would hide that another round follows.
+      finished_count += progress.abandonment_reason().empty()
+                            ? range_record_count
+                            : std::min(static_cast<double>(progress.output_record_count()), range_record_count - 1);
+    }
+    return finished_count;
   }
   for (const std::uint32_t index : receiver_indexes) {
     finished_count += static_cast<double>(round_->members.get_progress(index).output_record_count());
@@ -142,30 +147,56 @@ double SortForecast::count_finished_records_after_round() const {
   return finished_count;
 }
 
-// What lay on the lost workers is read and written once more.
-double SortForecast::predict_restoration_seconds() const {
-  const plan::SortShape& shape = parameters_.shape;
-  if (progress_.finished_ranges().empty() && progress_.round().lost_member_indexes().empty()) return 0;
+std::vector<std::uint32_t> SortForecast::list_abandoning_members() const {
+  std::vector<std::uint32_t> indexes;
+  for (std::uint32_t index = 0; round_ && index < round_->members.get_count(); ++index) {
+    if (!round_->members.is_active(index) || !round_->members.get_progress(index).abandonment_reason().empty())
+      indexes.push_back(index);
+  }
+  return indexes;
+}
+
+RestorationSeconds SortForecast::predict_restoration_seconds(double finished_count) {
   const WorkerMap& workers = context_.get_workers();
-  const auto lost_count = static_cast<double>(std::ranges::count_if(workers, [&](const auto& entry) {
-    return !entry.second.is_live && progress_.worker_faults().contains(entry.first);
-  }));
-  const double copy_count = shape.has_output_parity ? 1 : shape.output_replica_count - 1;
-  pb::DatasetHeader output;
-  output.set_record_size(shape.record_size);
-  output.mutable_tally()->set_record_count(shape.record_count);
-  return predict_disk_passes(
-             workers, output,
-             2 * copy_count * lost_count / static_cast<double>(std::max<std::size_t>(1, workers.size())))
-      .seconds();
+  plan::SortShape shape = parameters_.shape;
+  shape.is_protection_inside_racks = progress_.round().is_rack_local();
+  RestorationDemand demand{.missing_bytes = count_missing_bytes(progress_.finished_ranges(), shape, workers)};
+  for (const std::uint32_t index : list_abandoning_members()) {
+    const RoundMembers& members = round_.value().members;
+    const auto output_count = static_cast<double>(members.get_progress(index).output_record_count());
+    if (output_count == 0) continue;
+    exposed_record_count_ = finished_count;
+    // A member that abandons its ranges keeps what it has merged.
+    if (members.is_active(index)) continue;
+    abandoning_workers_.insert(members.get_name(index));
+    // It has held about as many replicas of the others' output.
+    demand.missing_bytes += (shape.output_replica_count - 1) * output_count * shape.record_size;
+  }
+  demand.abandoning_worker_count = abandoning_workers_.size();
+  std::set<std::string> lost_workers;
+  for (const pb::FinishedRange& finished : progress_.finished_ranges()) {
+    const auto worker = workers.find(finished.worker());
+    if (worker == workers.end() || !worker->second.is_live) lost_workers.insert(finished.worker());
+  }
+  demand.finished_worker_count = lost_workers.size();
+  demand.exposed_bytes = shape.record_size * (lost_workers.empty() ? exposed_record_count_ : finished_count);
+  return predict_restoration(demand, shape, workers);
+}
+
+double SortForecast::estimate_restoration_seconds(const PreCommit* pre_commit) {
+  if (pre_commit == nullptr) return restoration_seconds_.copy + restoration_seconds_.encoding;
+  const bool is_copying = pre_commit->is_copying();
+  return restoration_.estimate_seconds(restoration_seconds_, is_copying,
+                                       is_copying ? pre_commit->get_progress() : pre_commit->get_encoding_progress(),
+                                       context_.get_seconds());
 }
 
 void SortForecast::update_next_round() {
-  const std::tuple key(context_.get_membership().get_version(), progress_.round().lost_member_indexes_size());
+  const std::tuple key(context_.get_membership().get_version(), list_abandoning_members().size());
   if (std::exchange(next_round_key_, key) == key) return;
   const double finished_count = std::round(count_finished_records_after_round());
   const bool needs_round = finished_count < static_cast<double>(parameters_.shape.record_count);
-  restoration_seconds_ = predict_restoration_seconds();
+  restoration_seconds_ = predict_restoration_seconds(finished_count);
   lacks_input_ = needs_round && find_unmet_precondition(parameters_, context_.get_workers());
   next_round_seconds_ = 0;
   if (!needs_round) return;

@@ -1,9 +1,13 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <string>
 #include <tuple>
 
 #include "coordinator/core/resumable_job_context.h"
+#include "coordinator/protection/pre_commit.h"
+#include "coordinator/sort/forecast/restoration_forecast.h"
 #include "coordinator/sort/forecast/round_forecast.h"
 
 namespace pipesort::coordinator {
@@ -21,8 +25,8 @@ class SortForecast {
   void end_round();
 
   // Also advances the job's progress. Evaluates the cost model only if the workers, the losses or the compression ratio
-  // have changed.
-  void update_estimate();
+  // have changed. `pre_commit` is null until the output is complete.
+  void update_estimate(const PreCommit* pre_commit = nullptr);
 
   // Sets remaining_seconds. If the sort needs input that it cannot read, that is a lower bound, and the deadline at
   // risk.
@@ -42,8 +46,11 @@ class SortForecast {
   double estimate_round_seconds(Round& round);
   // Returns the records whose output will be usable when the current round, if any, has ended.
   double count_finished_records_after_round() const;
-  // Returns the time for restoring the replicas or parity that lost workers held.
-  double predict_restoration_seconds() const;
+  // Returns the members of the current round that will not finish their ranges, although the others may.
+  std::vector<std::uint32_t> list_abandoning_members() const;
+  // The output will have `finished_count` records when the current round has ended.
+  RestorationSeconds predict_restoration_seconds(double finished_count);
+  double estimate_restoration_seconds(const PreCommit* pre_commit);
   void update_next_round();
   bool is_lower_bound() const;
 
@@ -54,12 +61,15 @@ class SortForecast {
   double compression_ratio_ = 1;
   // Of the latest round, for later ones.
   double time_factor_ = 1;
-  // What the next three members depend on: the version of the membership, and the number of lost members.
-  std::optional<std::tuple<std::uint64_t, int>> next_round_key_;
+  // What the next three members depend on: the version of the membership, and the number of abandoning members.
+  std::optional<std::tuple<std::uint64_t, std::size_t>> next_round_key_;
   double next_round_seconds_ = 0;
-  double restoration_seconds_ = 0;
+  RestorationSeconds restoration_seconds_;
   bool lacks_input_ = false;
-  double round_end_seconds_ = 0;
+  // Those that have left a round with units in its parity rows, and the output as of the end of the latest such round.
+  std::set<std::string> abandoning_workers_;
+  double exposed_record_count_ = 0;
+  RestorationForecast restoration_;
   double remaining_seconds_ = 0;
   double update_seconds_ = 0;
 };

@@ -1,0 +1,78 @@
+#include "coordinator/sort/forecast/restoration_forecast.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "coordinator/health/slow_parts.h"
+#include "coordinator/tasks/file_replicas.h"
+#include "plan/node_model.h"
+#include "plan/parity_settings.h"
+#include "storage/files/manifest_layout.h"
+#include "storage/parity/codec.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// From this progress on, a stage's own rate replaces the prediction entirely.
+constexpr double kTrustedProgress = 0.2;
+
+}  // namespace
+
+double count_missing_bytes(const FinishedRanges& ranges, const plan::SortShape& shape, const WorkerMap& workers) {
+  std::uint64_t bytes = 0;
+  for (const pb::FinishedRange& finished : ranges) {
+    for (const pb::DataFile& file : finished.partition().files()) {
+      bytes += storage::get_stored_size(file, shape.record_size) *
+               subtract_saturating(shape.output_replica_count, list_usable_replicas(workers, file).size());
+    }
+  }
+  return static_cast<double>(bytes);
+}
+
+RestorationSeconds predict_restoration(const RestorationDemand& demand, const plan::SortShape& shape,
+                                       const WorkerMap& workers) {
+  const std::vector<const WorkerInfo*> writable_workers = list_writable_workers(workers);
+  const double uplink_limit = shape.is_protection_inside_racks ? HUGE_VAL : find_uplink_limit(writable_workers);
+  double disk_rate = 0;
+  double network_rate = 0;
+  for (const WorkerInfo* worker : writable_workers) {
+    if (!worker->hardware.disks().empty()) disk_rate += plan::get_nominal_rate(worker->hardware);
+    const double link_rate = worker->hardware.link_bytes_per_second();
+    network_rate += link_rate > 0 ? std::min(link_rate, uplink_limit) : uplink_limit;
+  }
+  if (disk_rate == 0) return {};
+  const auto predict_seconds = [&](double disk_bytes, double network_bytes) {
+    return std::max(disk_bytes / disk_rate, network_bytes / network_rate);
+  };
+  if (!shape.has_output_parity) return {.copy = predict_seconds(2 * demand.missing_bytes, demand.missing_bytes)};
+
+  const auto worker_count =
+      static_cast<double>(writable_workers.size() + demand.abandoning_worker_count + demand.finished_worker_count);
+  const double parity_fraction = plan::estimate_parity_fraction(std::llround(worker_count));
+  const double column_count = storage::kMaxParityCount / parity_fraction;
+  // A row stays intact if none of those workers has a unit in it.
+  const auto get_intact_fraction = [&](double unit_count, std::size_t faulty_count) {
+    return std::pow(std::max(0.0, 1 - unit_count / worker_count), faulty_count);
+  };
+  const double encoded_bytes =
+      demand.exposed_bytes *
+      (1 - get_intact_fraction(column_count + storage::kMaxParityCount, demand.abandoning_worker_count) *
+               get_intact_fraction(storage::kMaxParityCount, demand.finished_worker_count));
+  return {
+      .copy = predict_seconds((column_count + 1) * demand.missing_bytes, column_count * demand.missing_bytes),
+      .encoding = predict_seconds((1 + parity_fraction) * encoded_bytes, (1 + parity_fraction / 2) * encoded_bytes)};
+}
+
+double RestorationForecast::estimate_seconds(const RestorationSeconds& predicted, bool is_copying, double progress,
+                                             double now_seconds) {
+  if (!start_seconds_ || is_copying != is_copying_ || progress < progress_) start_seconds_ = now_seconds;
+  is_copying_ = is_copying;
+  progress_ = progress;
+  const double elapsed_seconds = now_seconds - *start_seconds_;
+  const double predicted_seconds = std::max(0.0, (is_copying ? predicted.copy : predicted.encoding) - elapsed_seconds);
+  const double measured_seconds = progress > 0 ? elapsed_seconds * (1 - progress) / progress : 0;
+  return std::lerp(predicted_seconds, measured_seconds, std::min(1.0, progress / kTrustedProgress)) +
+         (is_copying ? predicted.encoding : 0);
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,108 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "coordinator/sort/forecast/member_pace.h"
+#include "coordinator/sort/forecast/restoration_forecast.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+class MemberPaceTest : public testing::Test {
+ protected:
+  void advance(int seconds, double bytes_per_second, double blocked_fraction = 0) {
+    for (int second = 0; second < seconds; ++second) {
+      counters_ = {counters_.seconds + 1, counters_.finished_bytes + bytes_per_second,
+                   counters_.blocked_seconds + blocked_fraction};
+      pace_.add_counters(counters_);
+      // Ticks are more frequent than heartbeats.
+      pace_.add_counters(counters_);
+    }
+  }
+
+  PassCounters counters_;
+  MemberPace pace_{/*window_seconds=*/15};
+};
+
+TEST_F(MemberPaceTest, FollowsASlowdownOnceItHasEvidence) {
+  advance(2, 100);
+  EXPECT_EQ(pace_.estimate_seconds(1000), 0);
+  advance(20, 100);
+  EXPECT_NEAR(pace_.estimate_seconds(1000), 10, 1e-6);
+  advance(30, 20);
+  EXPECT_NEAR(pace_.estimate_seconds(1000), 50, 1);
+}
+
+TEST_F(MemberPaceTest, WaitingForOthersIsNotSlowness) {
+  advance(100, 10, /*blocked_fraction=*/0.9);
+  EXPECT_NEAR(pace_.estimate_seconds(1000), 10, 1e-6);
+}
+
+TEST_F(MemberPaceTest, EstimateOfAStalledMemberIsBounded) {
+  advance(101, 100);
+  advance(100, 0);
+  EXPECT_NEAR(pace_.estimate_seconds(1000), 200, 1e-6);
+}
+
+TEST(StragglerTimeTest, MeasuredTimeCountsOnceHalfHaveEndedThePass) {
+  std::vector<MemberWork> members(4, {.output_bytes = 1, .measured_seconds = {.merge = 100}});
+  members[0].rebuild_bytes = 1;
+  members[0].measured_seconds = {.scan = 50, .merge = 300};
+  keep_measured_times_of_stragglers(members);
+  EXPECT_EQ(members[0].measured_seconds.scan, 50);
+  EXPECT_EQ(members[0].measured_seconds.merge, 0);
+}
+
+TEST(StragglerTimeTest, SaturatedCpuCountsAtOnceIfItIsFarBehind) {
+  std::vector<MemberWork> members(4, {.output_bytes = 1, .measured_seconds = {.merge = 100}, .is_cpu_saturated = true});
+  members[1].measured_seconds.merge = 120;
+  members[2].measured_seconds.merge = 300;
+  keep_measured_times_of_stragglers(members);
+  EXPECT_EQ(members[1].measured_seconds.merge, 0);
+  EXPECT_EQ(members[2].measured_seconds.merge, 300);
+}
+
+// Each has one disk of 1 MB/s, and a link of 10 MB/s.
+WorkerMap make_restoring_workers(int worker_count, double uplink_bytes_per_second = 0) {
+  WorkerMap workers;
+  for (int index = 0; index < worker_count; ++index) {
+    WorkerInfo worker{.name = fmt::format("worker-{}", index), .rack = fmt::format("rack-{}", index % 2)};
+    worker.is_live = true;
+    worker.disks.emplace_back();
+    pb::DiskRates& disk = *worker.hardware.add_disks();
+    disk.set_read_bytes_per_second(1e6);
+    disk.set_write_bytes_per_second(1e6);
+    worker.hardware.set_link_bytes_per_second(1e7);
+    worker.hardware.set_uplink_bytes_per_second(uplink_bytes_per_second);
+    workers[worker.name] = worker;
+  }
+  return workers;
+}
+
+TEST(RestorationTest, LostMemberExposesTheRowsOfItsRing) {
+  const plan::SortShape shape{.has_output_parity = true};
+  const RestorationDemand demand{.exposed_bytes = 14e9, .abandoning_worker_count = 1};
+  // In one ring, all output is read again, and gets a seventh of parity.
+  EXPECT_NEAR(predict_restoration(demand, shape, make_restoring_workers(15)).encoding, 16e3 / 15, 1e-6);
+  EXPECT_NEAR(predict_restoration(demand, shape, make_restoring_workers(159)).encoding, 16e2 / 159, 1e-6);
+  EXPECT_EQ(predict_restoration({.exposed_bytes = 14e9}, shape, make_restoring_workers(16)).encoding, 0);
+}
+
+TEST(RestorationTest, RebuildingReadsAllColumnsThroughTheUplinks) {
+  const plan::SortShape shape{.has_output_parity = true};
+  const RestorationDemand demand{.missing_bytes = 16e6};
+  EXPECT_NEAR(predict_restoration(demand, shape, make_restoring_workers(16)).copy, 15, 1e-6);
+  EXPECT_NEAR(predict_restoration(demand, shape, make_restoring_workers(16, 1e6)).copy, 56, 1e-6);
+  EXPECT_NEAR(predict_restoration(demand, {.output_replica_count = 2}, make_restoring_workers(16)).copy, 2, 1e-6);
+}
+
+TEST(RestorationTest, ProgressOfEachStageReplacesItsPrediction) {
+  const RestorationSeconds predicted{.copy = 10, .encoding = 20};
+  RestorationForecast forecast;
+  EXPECT_EQ(forecast.estimate_seconds(predicted, /*is_copying=*/true, 0, 100), 30);
+  EXPECT_EQ(forecast.estimate_seconds(predicted, /*is_copying=*/true, 0.25, 110), 30 + 20);
+  EXPECT_EQ(forecast.estimate_seconds(predicted, /*is_copying=*/false, 0, 140), 20);
+  EXPECT_EQ(forecast.estimate_seconds(predicted, /*is_copying=*/false, 0.5, 190), 50);
+}
+
+}  // namespace
+}  // namespace pipesort::coordinator
