@@ -71,6 +71,10 @@ class Client:
         document: Document = json.loads(self.run(*arguments, "--json"))
         return document
 
+    def format_breakdown(self, status: Document) -> str:
+        """Returns the text of `status --breakdown`, or nothing for a job or a release without a breakdown."""
+        return self.run("status", status["job_id"], "--breakdown") if "breakdown" in status else ""
+
     def wait_for_workers(self, worker_count: int) -> None:
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while sum(node["state"] == "up" for node in self.run_json("nodes")["nodes"]) < worker_count:

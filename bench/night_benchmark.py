@@ -142,6 +142,7 @@ def main() -> None:
             try:
                 status = run_night(binary, seed, profile, arguments)
                 result = summarize(status, profile, arguments)
+                print(status["breakdown_text"], file=sys.stderr)
             except RuntimeError as error:
                 status = result = {"error": str(error)}
             times[binary].append(result.get("seconds", math.inf))

@@ -11,6 +11,7 @@ import os
 import random
 import secrets
 import statistics
+import sys
 import tempfile
 import threading
 import time
@@ -151,6 +152,7 @@ def run_with_faults(
         finally:
             has_ended.set()
         injection.result()
+    status["breakdown_text"] = cluster.format_breakdown(status)
     return {**status, "predicted_seconds": prediction["seconds"], "faults": [str(fault) for fault in faults]}
 
 
@@ -264,6 +266,7 @@ def main() -> None:
             status = run(binary, profile, arguments, seed)
             if arguments.status_file:
                 arguments.status_file.write_text(json.dumps(status))
+            print(status["breakdown_text"], file=sys.stderr)
             label = {"binary": str(binary)} if len(arguments.binary or []) > 1 else {}
             print(json.dumps({**label, **summarize(status, profile, arguments), "seed": seed}), flush=True)
 

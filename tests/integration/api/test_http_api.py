@@ -18,7 +18,7 @@ OPERATIONS = {
     for method, operation in path_item.items()
     if method != "parameters"
 }
-STATUS_PAGE_PATHS = {"/", "/status.css", "/status.js", "/charts.js", "/dom.js", "/jobs.js"}
+STATUS_PAGE_PATHS = {"/", "/status.css", "/status.js", "/charts.js", "/dom.js", "/jobs.js", "/breakdown.js"}
 RECORDS = make_records(50_000)
 
 

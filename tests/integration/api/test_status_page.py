@@ -260,3 +260,63 @@ def test_heat_map_of_1000_nodes_fits_half_the_window(browser, cluster):
     assert browser.find_element(By.ID, "heat-map").size["height"] < 550
     browser.find_element(By.CSS_SELECTOR, "#heat-map button.down").click()
     wait_for_text(browser, "node-detail", "worker-777")
+
+
+def click_timeline_row(browser, row_fraction):
+    """`row_fraction` is 0 at the top of the first row, and 1 at the bottom of the last."""
+    band = browser.find_element(By.CSS_SELECTOR, "#timeline rect.round")
+    browser.execute_script("arguments[0].scrollIntoView({block: 'center'})", band)
+    y_offset = int((row_fraction - 0.5) * band.size["height"])
+    ActionChains(browser).move_to_element_with_offset(band, 0, y_offset).click().perform()
+
+
+def test_timeline_shows_each_worker_of_a_sort_and_its_lost_round(browser, start_cluster):
+    cluster = start_cluster(nodes=4, disks=1, disk_bandwidth="1GB/s", failure_timeout="3s")
+    cluster.run("generate", "input", "--records", 1_000_000, "--replicas", 2, "--job-id", "generate")
+    cluster.throttle_workers("300kB/s")
+    cluster.run("sort", "input", "output", "--job-id", "sort", "--detach")
+    open_page(browser, cluster)
+    wait_for_text(browser, "phases", "1 scan")
+    cluster.kill("worker", 1)
+    wait_for_text(browser, "laggards", "1 scan worker-1 fault")
+    wait_for_text(browser, "phases", "2 sample")
+    cluster.throttle_workers("1GB/s", node_indexes=[0, 2, 3])
+    wait_for_text(browser, "job-state", "succeeded")
+    assert "Discarded rounds" in get_text(browser, "breakdown-facts")
+    labels = [label.text for label in browser.find_elements(By.CSS_SELECTOR, "#timeline text")]
+    assert [label for label in labels if label.startswith("worker")] == [f"worker-{index}" for index in range(4)]
+    assert count_elements(browser, "#timeline path.scan.discarded-round") == 1
+    assert count_elements(browser, "#timeline path.merge.complete-round") == 1
+    assert count_elements(browser, "#timeline circle.fault") == 1
+    click_timeline_row(browser, 1.5 / 4)
+    wait_for_text(browser, "timeline-detail", "worker-1 in round 1")
+    assert re.fullmatch(r".*: sample to [^,]*, scan to [^,]*, then it left", get_text(browser, "timeline-detail"))
+    emulate_phone(browser)
+    wait_until(lambda: list_overflowing_elements(browser) == [], "the page fits")
+
+    browser.find_element(By.LINK_TEXT, "generate").click()
+    wait_for_text(browser, "job-title", "generate")
+    assert get_text(browser, "breakdown") == ""
+
+
+def test_timeline_of_1000_workers_fits_half_the_window_and_puts_the_last_sender_last(browser, cluster):
+    cluster.run("generate", "input", "--records", 1000)
+    status = cluster.run_json("sort", "input", "output", "--job-id", "sort")
+    status["elapsed_seconds"] = 1000
+    (sort_round,) = status["breakdown"]["rounds"]
+    sort_round["end_seconds"] = 990
+    # Only worker-0 to worker-9 scan for more than 500 s.
+    sort_round["timelines"] = [
+        {"worker": f"worker-{index}", "end_ms": [5000, 600_000 if index < 10 else 300_000 + index, 600_000, 900_000]}
+        for index in range(1000)
+    ]
+    markup = "<img src=x id=injected>"
+    sort_round["phases"][1]["laggards"] = [{"worker": "worker-9", "cause": "slow_cpu", "evidence": markup}]
+    open_page(browser, cluster)
+    replace_document(browser, "v1/jobs/sort", status)
+    wait_for_text(browser, "laggards", f"worker-9 slow cpu {markup}")
+    assert count_elements(browser, "#injected") == 0
+    assert count_elements(browser, "#timeline *") < 50
+    assert browser.find_element(By.ID, "timeline").size["height"] < 550
+    click_timeline_row(browser, 0.995)
+    wait_for_text(browser, "timeline-detail", "scan to 10m 0s")

@@ -245,6 +245,20 @@ TEST_F(RoundRecorderTest, WorkerThatHoldsUpAllOthersIsNamedAlthoughItIsNotLate) 
   EXPECT_EQ(scan.laggards(0).cause(), pb::Laggard::slow_disk);
 }
 
+TEST_F(RoundRecorderTest, WaitForParityAfterTheLastResultIsAPhaseWithItsCause) {
+  end_sample();
+  report_all(Position::kResult);
+  EXPECT_EQ(describe_phase("parity").name(), "");
+  work_.fill({.disk_busy_seconds = {0, 0}, .disk_bytes = {0, 0}});
+  work_[4] = {.disk_busy_seconds = {1, 0}, .disk_bytes = {10, 0}};
+  run_until(21);
+  const pb::PhaseBreakdown parity = describe_phase("parity");
+  EXPECT_EQ(parity.all_seconds(), 21);
+  ASSERT_EQ(parity.laggards_size(), 1);
+  EXPECT_EQ(parity.laggards(0).worker(), "worker-0004");
+  EXPECT_EQ(parity.laggards(0).cause(), pb::Laggard::slow_disk);
+}
+
 TEST_F(RoundRecorderTest, LostWorkerIsAFaultAndDoesNotCountTowardTheQuantiles) {
   end_sample();
   work_.back().sends_heartbeat = false;
@@ -321,12 +335,13 @@ class HardwareLimitTest : public testing::Test {
  protected:
   pb::SortBreakdown compute_limits(const plan::SortShape& shape, double kept_fraction = 1) const {
     pb::SortBreakdown breakdown;
-    add_resource_limits(shape, list_writable_workers(workers_), breakdown);
+    add_resource_limits(shape, stored_, list_writable_workers(workers_), breakdown);
     evaluate_resource_limits(kept_fraction, breakdown);
     return breakdown;
   }
 
   WorkerMap workers_ = make_calibrated_workers(10);
+  StoredFractions stored_;
 };
 
 TEST_F(HardwareLimitTest, CountsEachResourceAndTakesTheLargest) {
@@ -338,6 +353,8 @@ TEST_F(HardwareLimitTest, CountsEachResourceAndTakesTheLargest) {
   EXPECT_NEAR(breakdown.limits(2).seconds(), 1.5e5 / 2000, 1e-6);
   EXPECT_NEAR(breakdown.limit_seconds(), 150, 1e-6);
   EXPECT_NEAR(compute_limits(shape, /*kept_fraction=*/0.5).limit_seconds(), 100, 1e-6);
+  stored_ = {.input = 0.5, .output = 0.5};
+  EXPECT_NEAR(compute_limits(shape).limit_seconds(), 75, 1e-6);
 }
 
 TEST_F(HardwareLimitTest, DataBeyondTheMemoryIsRereadOrSpilled) {

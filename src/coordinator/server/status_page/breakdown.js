@@ -150,7 +150,7 @@ export function listBreakdownFacts(job) {
   const factors = breakdown.bytes_per_input_byte;
   return {
     'Limit': limit ? `${formatDuration(limit.seconds)} (${limit.resource})` : 'unknown',
-    'Time over limit': limit && job.state === 'succeeded' && (job.elapsed_seconds / limit.seconds).toFixed(2),
+    'Time': limit && job.state === 'succeeded' && `${(job.elapsed_seconds / limit.seconds).toFixed(2)} × the limit`,
     'Tails': formatPositive(breakdown.tail_seconds),
     'Discarded rounds': formatPositive(breakdown.discarded_round_seconds),
     'Between rounds': formatPositive(breakdown.between_rounds_seconds),

@@ -6,6 +6,8 @@
 #include "coordinator/sort/breakdown/hardware_limit.h"
 #include "coordinator/sort/finished_output.h"
 #include "coordinator/store/job_history.h"
+#include "plan/parity_settings.h"
+#include "storage/files/manifest_layout.h"
 #include "util/utf8.h"
 
 namespace pipesort::coordinator {
@@ -40,6 +42,15 @@ void remove_excess_timelines(pb::SortBreakdown& breakdown) {
     timeline_count += round->timelines_size();
     if (timeline_count > BreakdownRecorder::kMaxTimelineCount && round != rounds.front()) round->clear_timelines();
   }
+}
+
+// The output is assumed to compress as the input does.
+StoredFractions estimate_stored_fractions(const SortParameters& parameters) {
+  double stored_bytes = 0;
+  for (const SortInput& input : parameters.inputs)
+    stored_bytes += static_cast<double>(storage::sum_stored_sizes(*input.manifest));
+  const double fraction = stored_bytes / std::max(1.0, parameters.shape.get_bytes());
+  return {.input = fraction, .output = parameters.compresses_output ? fraction : 1};
 }
 
 std::string shorten_reason(std::string reason) {
@@ -85,7 +96,9 @@ void BreakdownRecorder::start_round(const RoundMembers& members, pb::RoundBreakd
   if (breakdown.rounds().empty()) {
     plan::SortShape shape = parameters_.shape;
     shape.is_protection_inside_racks = progress_.round().is_rack_local();
-    add_resource_limits(shape, list_member_workers(progress_.round(), context_.get_workers()), breakdown);
+    if (shape.has_output_parity) shape.output_parity_fraction = plan::estimate_parity_fraction(members.get_count());
+    add_resource_limits(shape, estimate_stored_fractions(parameters_),
+                        list_member_workers(progress_.round(), context_.get_workers()), breakdown);
   }
   append_round(context_.get_elapsed_seconds(), kind, breakdown);
   follow_round(members);
@@ -165,7 +178,7 @@ void BreakdownRecorder::end_round() {
       (progress_.last_fault() != fault_before_round_ || !progress_.round().lost_member_indexes().empty()))
     round.set_reason(shorten_reason(progress_.last_fault()));
   replace_last_round(std::move(round), *progress_.mutable_breakdown());
-  uplink_bytes_ += round_->get_total_activity().uplink_sent_bytes;
+  uplink_bytes_ += round_->count_uplink_bytes();
   last_member_names_ = round_->get_member_names();
   meters_after_round_ = create_activity_meters(last_member_names_, context_.get_workers(), context_.get_seconds());
   round_.reset();
@@ -181,8 +194,8 @@ void BreakdownRecorder::fill_byte_factors(const pb::JobStatus& status, pb::ByteF
       factors.set_disk_written(factors.disk_written() + static_cast<double>(disk.bytes_written()) / input_bytes);
     }
   }
-  const Activity& current = round_ ? round_->get_total_activity() : activity_after_round_;
-  factors.set_uplinks((uplink_bytes_ + current.uplink_sent_bytes) / input_bytes);
+  const double current_bytes = round_ ? round_->count_uplink_bytes() : activity_after_round_.uplink_sent_bytes;
+  factors.set_uplinks((uplink_bytes_ + current_bytes) / input_bytes);
   if (const auto parity = status.counters().find("parity_bytes"); parity != status.counters().end())
     factors.set_stored_parity(static_cast<double>(parity->second) / input_bytes);
 }

@@ -27,17 +27,18 @@ pb::ResourceLimit& add_limit(const char* resource, double bytes_per_second, doub
   return limit;
 }
 
-void add_disk_limit(const plan::SortShape& shape, std::span<const WorkerInfo* const> workers,
-                    pb::SortBreakdown& breakdown) {
+void add_disk_limit(const plan::SortShape& shape, const StoredFractions& stored,
+                    std::span<const WorkerInfo* const> workers, pb::SortBreakdown& breakdown) {
   double memory_bytes = 0;
   for (const WorkerInfo* worker : workers)
     memory_bytes += static_cast<double>(plan::get_arena_bytes(worker->hardware.memory_bytes()));
   const double unsorted_bytes = (1 - shape.presorted_fraction) * shape.get_bytes();
   const double overflow_bytes =
-      unsorted_bytes > 0 ? unsorted_bytes * get_overflow_factor(memory_bytes / unsorted_bytes) : 0;
-  const double output_bytes = shape.get_output_disk_factor() * shape.get_bytes();
-  const double spilled_bytes = std::max(0.0, unsorted_bytes - std::numbers::e * memory_bytes);
-  const double write_fraction = (output_bytes + spilled_bytes) / (shape.get_bytes() + overflow_bytes + output_bytes);
+      unsorted_bytes > 0 ? stored.input * unsorted_bytes * get_overflow_factor(memory_bytes / unsorted_bytes) : 0;
+  const double input_bytes = stored.input * shape.get_bytes();
+  const double output_bytes = stored.output * shape.get_output_disk_factor() * shape.get_bytes();
+  const double spilled_bytes = stored.input * std::max(0.0, unsorted_bytes - std::numbers::e * memory_bytes);
+  const double write_fraction = (output_bytes + spilled_bytes) / (input_bytes + overflow_bytes + output_bytes);
   double rate = 0;
   for (const WorkerInfo* worker : workers) {
     if (worker->hardware.disks().empty()) return;
@@ -53,8 +54,7 @@ void add_disk_limit(const plan::SortShape& shape, std::span<const WorkerInfo* co
     }
   }
   if (rate > 0)
-    add_limit("disks", rate, shape.get_bytes(), output_bytes, breakdown)
-        .set_overflow_bytes(std::llround(overflow_bytes));
+    add_limit("disks", rate, input_bytes, output_bytes, breakdown).set_overflow_bytes(std::llround(overflow_bytes));
 }
 
 // The least that protection sends for each byte of output: every further replica, or the data for its parity.
@@ -62,8 +62,8 @@ double get_protection_factor(const plan::SortShape& shape) {
   return shape.output_replica_count - 1 + (shape.has_output_parity ? 1 : 0);
 }
 
-void add_link_limit(const plan::SortShape& shape, std::span<const WorkerInfo* const> workers,
-                    pb::SortBreakdown& breakdown) {
+void add_link_limit(const plan::SortShape& shape, const StoredFractions& stored,
+                    std::span<const WorkerInfo* const> workers, pb::SortBreakdown& breakdown) {
   double rate = 0;
   for (const WorkerInfo* worker : workers) {
     if (worker->hardware.link_bytes_per_second() == 0) return;
@@ -72,11 +72,11 @@ void add_link_limit(const plan::SortShape& shape, std::span<const WorkerInfo* co
   if (workers.size() < 2) return;
   const double remote_fraction = 1 - 1 / static_cast<double>(workers.size());
   add_limit("links", rate, remote_fraction * (1 - shape.presorted_fraction) * shape.get_bytes(),
-            get_protection_factor(shape) * shape.get_bytes(), breakdown);
+            stored.output * get_protection_factor(shape) * shape.get_bytes(), breakdown);
 }
 
-void add_uplink_limit(const plan::SortShape& shape, std::span<const WorkerInfo* const> workers,
-                      pb::SortBreakdown& breakdown) {
+void add_uplink_limit(const plan::SortShape& shape, const StoredFractions& stored,
+                      std::span<const WorkerInfo* const> workers, pb::SortBreakdown& breakdown) {
   const std::map<std::string, double> uplink_rates = find_uplink_rates(workers);
   if (uplink_rates.size() < 2) return;
   double rate = 0;
@@ -91,17 +91,17 @@ void add_uplink_limit(const plan::SortShape& shape, std::span<const WorkerInfo* 
   // One copy outside the rack is enough to survive its loss.
   const double protection_factor = shape.is_protection_inside_racks ? 0 : std::min(1.0, get_protection_factor(shape));
   add_limit("uplinks", rate, remote_fraction * (1 - shape.presorted_fraction) * shape.get_bytes(),
-            protection_factor * shape.get_bytes(), breakdown);
+            stored.output * protection_factor * shape.get_bytes(), breakdown);
 }
 
 }  // namespace
 
-void add_resource_limits(const plan::SortShape& shape, std::span<const WorkerInfo* const> workers,
-                         pb::SortBreakdown& breakdown) {
+void add_resource_limits(const plan::SortShape& shape, const StoredFractions& stored,
+                         std::span<const WorkerInfo* const> workers, pb::SortBreakdown& breakdown) {
   if (shape.record_count == 0) return;
-  add_disk_limit(shape, workers, breakdown);
-  add_link_limit(shape, workers, breakdown);
-  add_uplink_limit(shape, workers, breakdown);
+  add_disk_limit(shape, stored, workers, breakdown);
+  add_link_limit(shape, stored, workers, breakdown);
+  add_uplink_limit(shape, stored, workers, breakdown);
 }
 
 void evaluate_resource_limits(double kept_fraction, pb::SortBreakdown& breakdown) {

@@ -16,10 +16,14 @@ constexpr double kMinLateSeconds = 1;
 constexpr double kMinLateFraction = 0.05;
 // A cause must account for this part of the delay.
 constexpr double kMinExplainedFraction = 0.3;
+// The rate of a disk that is less busy is that of a few requests.
+constexpr double kMinMeasuredShare = 0.1;
 // Sampling errors make ranges differ by less.
 constexpr double kMinWorkFactor = 1.1;
 // If the workers wait less, none of them holds up the others.
-constexpr double kMinWaitingShare = 0.25;
+constexpr double kMinWaitingShare = 0.2;
+// The busiest resource of a worker that does is busier than that of the median worker by at least this share.
+constexpr double kMinPeakShareGap = 0.2;
 
 std::string format_lag(double seconds) { return format_duration(Seconds(seconds)); }
 
@@ -30,11 +34,24 @@ double get_cpu_rate(const Activity& activity) {
                                        : 0;
 }
 
+// Between one and two times the calibrated rate, depending on the traffic in the less busy direction.
+double get_link_rate(const Activity& activity) {
+  return activity.link_seconds > 0 ? activity.link_bytes / activity.link_seconds : 0;
+}
+
 // Counts single disks, because one of them can hold up a worker.
 double get_peak_share(const Activity& activity) {
   double seconds = std::max(activity.link_seconds, activity.runnable_seconds);
   for (const DiskActivity& disk : activity.disks) seconds = std::max(seconds, disk.busy_seconds);
   return activity.get_share(seconds);
+}
+
+bool waits_for_workers(const pb::TimeShares& shares) {
+  double share = 0;
+  for (const auto& [cause, cause_share] : shares.waiting_for()) {
+    if (cause == kWaitCauseNames[kWaitForInput] || cause == kWaitCauseNames[kWaitForOthers]) share += cause_share;
+  }
+  return share > shares.waiting() / 2;
 }
 
 bool set_cause(pb::Laggard::Cause cause, std::string evidence, pb::Laggard& laggard) {
@@ -46,11 +63,18 @@ bool set_cause(pb::Laggard::Cause cause, std::string evidence, pb::Laggard& lagg
 // Compares single workers with the median worker of one phase. Each blame_ method returns whether it has set the cause.
 class CauseFinder {
  public:
-  CauseFinder(std::span<const WorkerPhase> records, bool has_senders) : records_(records), has_senders_(has_senders) {
+  CauseFinder(std::span<const WorkerPhase> records, std::span<const Activity> round_activities, bool has_senders)
+      : records_(records), has_senders_(has_senders) {
     std::vector<double> disk_rates;
-    for (const WorkerPhase& record : records) {
-      for (const DiskActivity& disk : record.activity.disks) disk_rates.push_back(get_disk_rate(disk));
+    std::vector<double> cpu_rates;
+    std::vector<double> link_rates;
+    for (const Activity& activity : round_activities) {
+      for (const DiskActivity& disk : activity.disks) disk_rates.push_back(get_disk_rate(disk));
+      cpu_rates.push_back(get_cpu_rate(activity));
+      link_rates.push_back(get_link_rate(activity));
     }
+    cpu_rate_ = find_typical_rate(std::move(cpu_rates));
+    link_rate_ = find_typical_rate(std::move(link_rates));
     disk_rate_ = find_typical_rate(std::move(disk_rates));
   }
 
@@ -67,23 +91,29 @@ class CauseFinder {
     const double min_seconds = kMinExplainedFraction * laggard.lag_seconds();
     const Activity& activity = record.late_activity.seconds > 0 ? record.late_activity : record.activity;
     if (blame_fault(record, min_seconds, laggard) || blame_disks(activity, laggard) ||
-        blame_part(record.slow_part, min_seconds, laggard) || blame_work(record, min_seconds, laggard) ||
-        blame_cpu(activity, laggard) || blame_link(activity, laggard) || blame_waits(record, min_seconds, laggard)) {
+        blame_part(record.slow_part, min_seconds, laggard) || blame_disks(record.activity, laggard) ||
+        blame_work(record, min_seconds, /*is_sender=*/has_senders_, laggard) || blame_cpu(activity, laggard) ||
+        blame_link(activity, laggard) || blame_waits(record, min_seconds, laggard)) {
       return;
     }
     set_cause(pb::Laggard::unknown, describe_load(activity), laggard);
   }
 
-  // Returns false if nothing distinguishes the worker from those that wait.
-  bool explain_holdup(const WorkerPhase& record, double typical_peak_share, pb::Laggard& laggard) const {
+  // Returns false if nothing distinguishes the worker from those that wait. `has_idle_peers` says that they mostly wait
+  // for other workers.
+  bool explain_holdup(const WorkerPhase& record, double typical_peak_share, bool has_idle_peers,
+                      pb::Laggard& laggard) const {
     const Activity& activity = record.window_activity;
     const double min_seconds = kMinExplainedFraction * activity.seconds;
     if (blame_fault(record, min_seconds, laggard) || blame_part(record.window_slow_part, min_seconds, laggard))
       return true;
+    // Workers that wait for grants or their output may well do so because of the uplinks.
+    if (has_idle_peers && blame_disks(activity, laggard)) return true;
     const double peak_share = get_peak_share(activity);
-    if (peak_share < kBusyFraction || !is_slow(typical_peak_share, peak_share)) return false;
-    return blame_disks(activity, laggard) || blame_work(record, min_seconds, laggard) || blame_cpu(activity, laggard) ||
-           blame_link(activity, laggard);
+    if (peak_share < std::max(kBusyFraction, typical_peak_share + kMinPeakShareGap)) return false;
+    return blame_disks(activity, laggard) || blame_work(record, min_seconds, /*is_sender=*/false, laggard) ||
+           (has_senders_ && blame_work(record, min_seconds, /*is_sender=*/true, laggard)) ||
+           blame_cpu(activity, laggard) || blame_link(activity, laggard);
   }
 
  private:
@@ -111,7 +141,12 @@ class CauseFinder {
     double max_rate = 0;
     for (std::size_t index = 0; index < activity.disks.size(); ++index) {
       const DiskActivity& disk = activity.disks[index];
-      if (activity.get_share(disk.busy_seconds) < kBusyFraction || !is_slow(get_disk_rate(disk), disk_rate_)) continue;
+      // A worker waits for a slow disk although it leaves it idle at times, to read its chunks from other sources.
+      const double needed_seconds = disk.busy_seconds + activity.wait_seconds[kWaitForDisks];
+      if (activity.get_share(disk.busy_seconds) < kMinMeasuredShare ||
+          activity.get_share(needed_seconds) < kBusyFraction || !is_slow(get_disk_rate(disk), disk_rate_)) {
+        continue;
+      }
       indexes.push_back(index);
       max_rate = std::max(max_rate, get_disk_rate(disk));
     }
@@ -122,41 +157,31 @@ class CauseFinder {
                      laggard);
   }
 
-  bool blame_work(const WorkerPhase& record, double min_seconds, pb::Laggard& laggard) const {
-    for (const auto& [verb, field] :
-         {std::pair("received", &WorkerPhase::received_bytes), std::pair("scanned", &WorkerPhase::scanned_bytes)}) {
-      if (field == &WorkerPhase::scanned_bytes && !has_senders_) continue;
-      const double bytes = record.*field;
-      const double typical_bytes = find_typical(std::mem_fn(field));
-      const double seconds = std::max(record.activity.seconds, record.window_activity.seconds);
-      if (bytes <= kMinWorkFactor * typical_bytes || seconds * (1 - typical_bytes / bytes) < min_seconds) continue;
-      return set_cause(pb::Laggard::more_work,
-                       fmt::format("it {} {}, the median worker {}", verb, format_size(std::llround(bytes)),
-                                   format_size(std::llround(typical_bytes))),
-                       laggard);
-    }
-    return false;
+  bool blame_work(const WorkerPhase& record, double min_seconds, bool is_sender, pb::Laggard& laggard) const {
+    const auto field = is_sender ? &WorkerPhase::scanned_bytes : &WorkerPhase::received_bytes;
+    const double bytes = record.*field;
+    const double typical_bytes = find_typical(std::mem_fn(field));
+    const double seconds = std::max(record.activity.seconds, record.window_activity.seconds);
+    return bytes > kMinWorkFactor * typical_bytes && seconds * (1 - typical_bytes / bytes) >= min_seconds &&
+           set_cause(pb::Laggard::more_work,
+                     fmt::format("it {} {}, the median worker {}", is_sender ? "scanned" : "received",
+                                 format_size(std::llround(bytes)), format_size(std::llround(typical_bytes))),
+                     laggard);
   }
 
   bool blame_cpu(const Activity& activity, pb::Laggard& laggard) const {
     if (activity.get_share(activity.runnable_seconds) < kBusyFraction) return false;
-    const double typical_rate = find_typical([](const WorkerPhase& record) { return get_cpu_rate(record.activity); });
-    return is_slow(get_cpu_rate(activity), typical_rate) &&
-           set_cause(pb::Laggard::slow_cpu,
-                     fmt::format("its CPU worked at {:.0f}% of the median's speed",
-                                 100 * get_cpu_rate(activity) / typical_rate),
-                     laggard);
+    return is_slow(get_cpu_rate(activity), cpu_rate_) &&
+           set_cause(
+               pb::Laggard::slow_cpu,
+               fmt::format("its CPU worked at {:.0f}% of the median's speed", 100 * get_cpu_rate(activity) / cpu_rate_),
+               laggard);
   }
 
   // The link is full at its calibrated rate, so that rate is low, or the worker has more to transfer.
   bool blame_link(const Activity& activity, pb::Laggard& laggard) const {
     if (activity.get_share(activity.link_seconds) < kBusyFraction) return false;
-    const auto get_rate = [](const Activity& measured) {
-      return measured.link_seconds > 0 ? measured.link_bytes / measured.link_seconds : 0;
-    };
-    // Traffic in both directions doubles the rate.
-    const bool has_slow_link = is_slow(
-        2 * get_rate(activity), find_typical([&](const WorkerPhase& record) { return get_rate(record.activity); }));
+    const bool has_slow_link = is_slow(2 * get_link_rate(activity), link_rate_);
     return set_cause(has_slow_link ? pb::Laggard::slow_link : pb::Laggard::more_work, describe_load(activity), laggard);
   }
 
@@ -170,14 +195,17 @@ class CauseFinder {
     const auto* longest = std::ranges::max_element(excess_seconds);
     return *longest > min_seconds &&
            set_cause(pb::Laggard::waiting,
-                     fmt::format("it waited {} longer for {} than the median worker", format_lag(*longest),
-                                 kWaitCauseNames[longest - excess_seconds.begin()]),
+                     fmt::format("it waited {} longer for {} than the median worker{}", format_lag(*longest),
+                                 kWaitCauseNames[longest - excess_seconds.begin()],
+                                 record.has_rebuilt_input ? ", and rebuilt lost input" : ""),
                      laggard);
   }
 
   std::span<const WorkerPhase> records_;
   bool has_senders_;
   double disk_rate_;
+  double cpu_rate_;
+  double link_rate_;
 };
 
 // Returns the lag and the index of each late worker, the latest first. An earlier phase explains those that started
@@ -211,9 +239,9 @@ void blame_slow_part(const SlowPartEvidence& evidence, pb::Laggard& laggard) {
             fmt::format("its {} had {}", part, describe_pace(evidence.slowness)), laggard);
 }
 
-void find_laggards(std::span<const std::string> workers, std::span<const WorkerPhase> records, double now_seconds,
-                   pb::PhaseBreakdown& phase) {
-  const CauseFinder finder(records, /*has_senders=*/phase.name() == "scan");
+void find_laggards(std::span<const std::string> workers, std::span<const WorkerPhase> records,
+                   std::span<const Activity> round_activities, double now_seconds, pb::PhaseBreakdown& phase) {
+  const CauseFinder finder(records, round_activities, /*has_senders=*/phase.name() == "scan");
   const auto add_laggard = [&](std::size_t index, pb::Laggard laggard) {
     laggard.set_worker(workers[index]);
     if (phase.laggards_size() < kMaxLaggardCount &&
@@ -235,8 +263,9 @@ void find_laggards(std::span<const std::string> workers, std::span<const WorkerP
   }
 
   // Steps and grants keep the workers together, so the one that holds up the others need not end later than they do.
-  if (phase.shares().waiting() >= kMinWaitingShare &&
-      finder.find_typical([](const WorkerPhase& record) { return record.window_activity.seconds; }) > kMinLateSeconds) {
+  if (phase.shares().waiting() >= kMinWaitingShare && finder.find_typical([](const WorkerPhase& record) {
+        return record.window_activity.seconds;
+      }) > kRateWindowSeconds) {
     const double typical_share =
         finder.find_typical([](const WorkerPhase& record) { return get_peak_share(record.window_activity); });
     std::vector<std::size_t> suspects;
@@ -252,7 +281,7 @@ void find_laggards(std::span<const std::string> workers, std::span<const WorkerP
     suspects.resize(std::min<std::size_t>(suspects.size(), kMaxLaggardCount / 2));
     for (const std::size_t index : suspects) {
       pb::Laggard laggard;
-      if (!finder.explain_holdup(records[index], typical_share, laggard)) continue;
+      if (!finder.explain_holdup(records[index], typical_share, waits_for_workers(phase.shares()), laggard)) continue;
       const auto late = std::ranges::find(lags, index, &std::pair<double, std::size_t>::second);
       if (late != lags.end()) laggard.set_lag_seconds(late->first);
       add_laggard(index, std::move(laggard));

@@ -31,6 +31,7 @@ struct WorkerPhase {
   // At its end, or up to now.
   double scanned_bytes = 0;
   double received_bytes = 0;
+  bool has_rebuilt_input = false;
   // The longest interval between two heartbeats, if some were missing.
   double silent_seconds = 0;
   std::optional<std::size_t> hung_disk_index;
@@ -42,9 +43,10 @@ inline constexpr double kUnknownSeconds = -1;
 inline constexpr int kMaxLaggardCount = 5;
 
 // Sets `laggards` and `late_worker_count` of `phase`, which has its name, times and shares. `workers` and `records` are
-// parallel. A worker that has not ended the phase is late by the time up to `now_seconds`. Takes linear time.
-void find_laggards(std::span<const std::string> workers, std::span<const WorkerPhase> records, double now_seconds,
-                   pb::PhaseBreakdown& phase);
+// parallel, and so is `round_activities`, from which the typical rates follow. A worker that has not ended the phase is
+// late by the time up to `now_seconds`. Takes about linear time.
+void find_laggards(std::span<const std::string> workers, std::span<const WorkerPhase> records,
+                   std::span<const Activity> round_activities, double now_seconds, pb::PhaseBreakdown& phase);
 
 // Sets the cause and the evidence of `laggard`.
 void blame_slow_part(const SlowPartEvidence& evidence, pb::Laggard& laggard);

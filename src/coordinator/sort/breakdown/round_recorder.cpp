@@ -22,6 +22,10 @@ constexpr double kHeartbeatsPerInterval = 1.5;
 // Healthy workers under load miss fewer heartbeats.
 constexpr double kSilentHeartbeatCount = 3;
 constexpr double kSlowPartCheckSeconds = 1;
+// Heartbeats that cover this multiple of a very short phase describe the time before it.
+constexpr double kMaxMeasuredFactor = 4;
+// Without a slow accumulator, a round ends sooner after its last result.
+constexpr double kMinClosingSeconds = 1;
 
 std::size_t get_quantile_count(std::size_t count, double fraction) {
   // The subtrahend keeps 90% of 10 from being rounded up to 10.
@@ -74,6 +78,7 @@ RoundRecorder::RoundRecorder(pb::RoundBreakdown header, std::vector<std::string>
       meters_(create_activity_meters(names_, workers, now.clock_seconds)),
       members_(names_.size(), Member{.phase = first_phase_, .heartbeat_seconds = now.clock_seconds}),
       window_phase_(first_phase_),
+      round_activities_(names_.size()),
       slow_part_check_seconds_(now.clock_seconds) {
   for (PhaseState& phase : phases_) phase.records.resize(names_.size());
   phases_[first_phase_].has_begun = true;
@@ -124,11 +129,9 @@ void RoundRecorder::measure_member(std::size_t index, double min_seconds) {
 
   const std::optional<Activity> activity = meters_[index].take_interval(*worker, get_role(index), min_seconds);
   if (!activity) return;
-  total_activity_ += *activity;
-  if (window_phase_ < end_phase_) {
-    phases_[window_phase_].window_activity += *activity;
-    phases_[window_phase_].records[index].window_activity += *activity;
-  }
+  round_activities_[index] += *activity;
+  phases_[window_phase_].window_activity += *activity;
+  phases_[window_phase_].records[index].window_activity += *activity;
   if (record == nullptr) return;
   record->activity += *activity;
   if (phases_[member.phase].has_reached(kHalfFraction)) record->late_activity += *activity;
@@ -158,6 +161,7 @@ void RoundRecorder::add_report(std::size_t index, const pb::TaskReport& report, 
     state.has_begun = state.has_begun || has_ranges;
     state.records[index].scanned_bytes = static_cast<double>(progress.scanned_record_count()) * record_size_;
     state.records[index].received_bytes = static_cast<double>(progress.received_record_count()) * record_size_;
+    state.records[index].has_rebuilt_input |= progress.pending_rebuild_record_count() > 0;
     if (member.phase >= phase) break;
     end_phase(index, is_time_unknown ? kUnknownSeconds : now.elapsed_seconds);
   }
@@ -242,7 +246,7 @@ void RoundRecorder::record_slow_parts(double seconds) {
       evidence = {evidence.seconds + seconds * get_evidence_weight(slowness), slowness, is_uplink};
     };
     if (is_working(members_[index])) add_evidence(phases_[members_[index].phase].records[index].slow_part);
-    if (window_phase_ < end_phase_) add_evidence(phases_[window_phase_].records[index].window_slow_part);
+    add_evidence(phases_[window_phase_].records[index].window_slow_part);
   }
 }
 
@@ -263,9 +267,35 @@ pb::PhaseBreakdown RoundRecorder::describe_phase(int phase, double start_seconds
     const std::size_t count = get_quantile_count(members_.size() - state.missing_count, fraction);
     if (count <= ends.size() && ends[count - 1] != kUnknownSeconds) (description.*set_seconds)(ends[count - 1]);
   }
-  if (state.window_activity.seconds > 0) *description.mutable_shares() = make_time_shares(state.window_activity);
-  find_laggards(names_, state.records, now_seconds, description);
+  const double window_seconds =
+      (description.has_ninety_percent_seconds() ? description.ninety_percent_seconds() : now_seconds) - start_seconds;
+  const double measured_seconds = state.window_activity.seconds / static_cast<double>(members_.size());
+  if (measured_seconds > 0 && measured_seconds < kMaxMeasuredFactor * window_seconds)
+    *description.mutable_shares() = make_time_shares(state.window_activity);
+  find_laggards(names_, state.records, round_activities_, now_seconds, description);
   return description;
+}
+
+// After the last result, the accumulators finish their parity.
+void RoundRecorder::add_closing_phase(double start_seconds, pb::RoundBreakdown& round) const {
+  const pb::PhaseBreakdown& last = *round.phases().rbegin();
+  if (round.phases_size() < end_phase_ - first_phase_ || !last.has_all_seconds() ||
+      round.end_seconds() - last.all_seconds() < kMinClosingSeconds) {
+    return;
+  }
+  const PhaseState& state = phases_[end_phase_];
+  pb::PhaseBreakdown& phase = *round.add_phases();
+  phase.set_name("parity");
+  phase.set_start_seconds(start_seconds);
+  phase.set_all_seconds(round.end_seconds());
+  if (state.window_activity.seconds > 0) *phase.mutable_shares() = make_time_shares(state.window_activity);
+  find_laggards(names_, state.records, round_activities_, round.end_seconds(), phase);
+}
+
+double RoundRecorder::count_uplink_bytes() const {
+  double bytes = 0;
+  for (const Activity& activity : round_activities_) bytes += activity.uplink_sent_bytes;
+  return bytes;
 }
 
 pb::RoundBreakdown RoundRecorder::describe_round(JobTime now) const {
@@ -279,6 +309,7 @@ pb::RoundBreakdown RoundRecorder::describe_round(JobTime now) const {
     start_seconds =
         phase < window_phase_ ? std::max(start_seconds, description.ninety_percent_seconds()) : now.elapsed_seconds;
   }
+  add_closing_phase(start_seconds, round);
   for (std::size_t index = 0; index < members_.size(); ++index) {
     pb::WorkerTimeline& timeline = *round.add_timelines();
     timeline.set_worker(names_[index]);

@@ -38,8 +38,7 @@ class RoundRecorder {
 
   // Sets end_seconds, worker_count, phases and timelines. Takes about linear time.
   pb::RoundBreakdown describe_round(JobTime now) const;
-  // Of all members and phases.
-  const Activity& get_total_activity() const { return total_activity_; }
+  double count_uplink_bytes() const;
   const std::vector<std::string>& get_member_names() const { return names_; }
 
  private:
@@ -78,6 +77,7 @@ class RoundRecorder {
   void repeat_sample();
   void record_slow_parts(double seconds);
   pb::PhaseBreakdown describe_phase(int phase, double start_seconds, double now_seconds) const;
+  void add_closing_phase(double start_seconds, pb::RoundBreakdown& round) const;
 
   const pb::RoundBreakdown header_;
   const std::vector<std::string> names_;
@@ -89,10 +89,12 @@ class RoundRecorder {
   const int end_phase_;
   std::vector<ActivityMeter> meters_;
   std::vector<Member> members_;
-  std::array<PhaseState, kPhaseCount> phases_;
+  // The element at end_phase_ has the window that follows the last phase.
+  std::array<PhaseState, kPhaseCount + 1> phases_;
   // The first phase that fewer than 90% of the members have ended, or end_phase_.
   int window_phase_;
-  Activity total_activity_;
+  // By member index: the sum over all phases.
+  std::vector<Activity> round_activities_;
   std::uint32_t sample_stage_ = 0;
   // On the job clock.
   double slow_part_check_seconds_;
