@@ -151,7 +151,7 @@ def run_jobs(benchmark: Benchmark, arguments: argparse.Namespace) -> None:
 
     for disks in cluster.list_disks():
         for disk in disks:
-            (disk / "export" / "files").rename(disk / "import" / "files")
+            (disk / "export" / "files").resolve().rename(disk / "import" / "files")
     import_options = ["--glob", "files", "--record-size", benchmark.record_size, "--replicas", 2]
     benchmark.time_job("import, 2 replicas", 2, 1, "import", "imported", *import_options)
     time_repair(benchmark, "imported")

@@ -258,3 +258,51 @@ def test_unexport_by_age_does_not_wait_for_an_export_into_another_directory(star
     cluster.run("export", "scratch", "other", "--detach")
     cluster.run("unexport", root / "old", "--older-than", "0s")
     assert not (root / "old/night").exists()
+
+
+def test_removal_by_age_ignores_a_foreign_path_beyond_path_max(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.put_bytes("data", RECORDS)
+    cluster.run("export", "data", "night")
+    root, name = cluster.list_disks(0)[0] / "export", "d" * 250
+    try:
+        subprocess.run(["mkdir", "-p", os.path.join(*[name] * 20)], cwd=root, check=True)
+        result = cluster.run("unexport", ".", "--older-than", "0s", expected_exit_code=None)
+    finally:
+        subprocess.run(["rm", "-rf", name], cwd=root, check=True)
+    assert result.exit_code == 0, result.stderr
+    assert list_export_directories(cluster) == []
+
+
+def test_removal_by_age_searches_a_deep_tree_within_the_memory_limit(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1, threads=1, memory="64MiB")
+    root = cluster.list_disks(0)[0] / "export"
+    try:
+        subprocess.run(["mkdir", "-p", root.joinpath(*["d"] * 1500)], check=True)
+        cluster.run("unexport", ".", "--older-than", "0s")
+    finally:
+        subprocess.run(["rm", "-rf", root / "d"], check=True)
+    assert cluster.get_peak_rss_bytes("worker", 0) <= 64 << 20
+
+
+def test_cancelled_removal_is_not_undone_by_an_earlier_export(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.put_bytes("data", RECORDS)
+    cluster.put_bytes("single", make_records(90_000), "--replicas", 1)
+    roots = [cluster.list_disks(index)[0] / "export" for index in range(3)]
+    with use_disk_images(cluster, roots[:1]) as (image,):
+        cluster.run("export", "data", "night")
+        for root in roots:
+            (root / "latest").symlink_to("night")
+        cluster.kill_workers_and_wait(2)
+        cluster.run("export", "single", "night", "--replace", "--job-id", "earlier", "--detach")
+        image.freeze()
+        try:
+            cluster.run("unexport", "latest", "--job-id", "removal", "--detach")
+            cluster.wait_for_status("removal", lambda status: status["phase"] == "remove", "the removal has begun")
+            cluster.run("cancel", "removal", expected_exit_code=EXIT_REFUSED)
+        finally:
+            image.thaw()
+        wait_until(lambda: not list_export_directories(cluster, node_pattern="[01]"), "the export is gone")
+        cluster.start()
+        cluster.run("wait", "earlier", expected_exit_code=EXIT_REFUSED)

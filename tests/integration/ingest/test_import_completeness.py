@@ -147,9 +147,9 @@ def test_export_is_imported_only_as_one_whole_attempt(start_cluster):
     cluster.put_bytes("data", RECORDS)
     cluster.run("export", "data", "night")
     directories = list_export_directories(cluster)
-    outdated_directory = directories[0].rename(cluster.directory / "outdated")
+    outdated_directory = shutil.copytree(directories[0], cluster.directory / "outdated")
     cluster.run("export", "data", "night", "--replace")
-    shutil.rmtree(directories[0])
+    directories[0].unlink()
     command = ["import", "copy", "--replace", "--glob"]
     for pattern in ("night", "night/part-*"):
         assert "file_count=" in cluster.run(*command, pattern, expected_exit_code=EXIT_INVALID_INPUT).stderr

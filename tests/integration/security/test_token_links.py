@@ -5,7 +5,13 @@ import shutil
 import pytest
 
 from harness.clients import NamedClient
-from harness.exports import list_export_directories, list_exported_files, read_export, snapshot_files
+from harness.exports import (
+    list_export_directories,
+    list_exported_files,
+    make_exports_importable,
+    read_export,
+    snapshot_files,
+)
 from harness.program import EXIT_REFUSED
 from harness.records import assert_same_records, make_records
 from harness.waiting import wait_until
@@ -58,7 +64,7 @@ def test_export_and_unexport_follow_links_only_within_the_prefixes(cluster, team
     assert_same_records(read_export(list_export_directories(cluster, "fraud-out")), OWN_RECORDS)
 
 
-def test_backup_does_not_link_the_target_of_a_link_in_an_export(cluster, team):
+def test_replacement_does_not_touch_the_target_of_a_link_in_an_export(cluster, team):
     cluster.run("export", "pay-1", "pay-out")
     team.run("export", "fraud-1", "fraud-out")
     directories = list_export_directories(cluster, "pay-out")
@@ -79,14 +85,37 @@ def test_export_does_not_follow_a_link_that_replaces_its_directory_during_a_step
     root = cluster.list_disks(0)[0] / "export"
     cluster.throttle_workers("10kB/s")
     export = team.spawn("export", "fraud-1", "fraud-out")
-    wait_until(lambda: list(root.glob("fraud-out/.attempt-*/part-*")), "the step write has begun")
-    [staging_directory] = root.glob("fraud-out/.attempt-*")
-    shutil.copytree(staging_directory, root / "pay-out" / staging_directory.name)
+    wait_until(lambda: list(root.glob(".export-*/fraud-out/.part-*")), "the step write has begun")
+    [generation] = root.glob(".export-*/fraud-out")
+    shutil.copytree(generation, root / "pay-out")
     expected_files = snapshot_files([root / "pay-out"])
     cluster.pause("worker", 0)
-    (root / "fraud-out").rename(root / "fraud-moved")
+    generation.rename(root / "fraud-moved")
+    generation.symlink_to("../pay-out")
     (root / "fraud-out").symlink_to("pay-out")
     cluster.resume("worker", 0)
     cluster.throttle_workers("1GB/s")
     assert "token" in export.wait(EXIT_REFUSED).stderr
     assert snapshot_files([root / "pay-out"]) == expected_files
+
+
+def test_link_to_the_generation_of_another_client_grants_nothing(cluster, team):
+    cluster.run("export", "pay-1", "pay-out")
+    for directory in list_export_directories(cluster, "pay-out"):
+        directory.with_name("fraud-denied").symlink_to(directory.readlink())
+    for command in (["unexport", "fraud-denied"], ["export", "fraud-1", "fraud-denied", "--replace"]):
+        assert "token" in team.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+    assert_same_records(read_export(list_export_directories(cluster, "pay-out")), OTHER_RECORDS)
+
+
+def test_prefix_of_an_export_covers_the_import_of_its_generation(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    make_exports_importable(cluster)
+    cluster.put_bytes("data", OWN_RECORDS)
+    for directory in ("fraud-out", "pay-out"):
+        cluster.run("export", "data", directory)
+    [other_directory] = list_export_directories(cluster, "pay-out")
+    other_directory.with_name("fraud-denied").symlink_to(other_directory.readlink())
+    team = NamedClient(cluster, "writer", "fraud", "--read-prefix", "fraud-")
+    team.run("import", "fraud-1", "--glob", "fraud-out")
+    assert "token" in team.run("import", "fraud-2", "--glob", "fraud-denied", expected_exit_code=EXIT_REFUSED).stderr

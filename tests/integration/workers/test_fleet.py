@@ -77,7 +77,7 @@ def test_export_does_not_create_the_root_of_an_unmounted_disk(start_cluster, tmp
     assert_same_records(b"".join(path.read_bytes() for path in sorted(roots[0].glob("night/part-*"))), data)
     shutil.rmtree(roots[0])
     refused = cluster.run("export", "input", "night", expected_exit_code=None)
-    assert "none of the export_roots can be written: each is missing" in refused.stderr
+    assert f"below any of its export_roots: worker worker-0: {roots[1]} is missing" in refused.stderr
 
 
 def test_thousands_of_small_files_at_the_lowest_descriptor_limit(start_cluster):

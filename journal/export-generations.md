@@ -1,0 +1,58 @@
+# Exports as immutable generations
+
+## Problem
+
+Up to release 0.5.0 an export wrote its files directly into the user's directory, under names that the next export used again. A
+worker that had missed a removal therefore had to decide on its return whether the files it found were still the ones to delete. It
+guessed from inode numbers, birth times, the ctime of `_SUCCESS` with a tolerance of 100 ms, and the answers of three peers. A
+replacement kept a backup of hard links, and a rollback changed the ctimes on which those guesses rested. The code had 11 steps, and
+11 known issues remained, of which two could delete a restored copy or mix two exports in one read.
+
+Managed datasets have none of this, because each has a random ID, one commit and a tombstone.
+
+## Design
+
+Each attempt writes `PARENT/.export-ID/NAME`, and `PARENT/NAME` becomes a symbolic link to it. The catalog has one record for each
+generation, with the states `writing`, `committed`, `published`, `abandoned` and `removed`. The job's success, the new state and the
+tombstones of the replaced generations are one transaction. Every known worker confirms each cleanup, and the record then goes.
+
+One rule fences stale tasks: every change of the link is a rename out of or into the container `.export-ID`, and the step `inspect`
+removes the dead containers before a new one is created. Attempt numbers no longer fence anything. They remain for consumers and for
+`--older-than`.
+
+## Options
+
+| Question | Option | Result |
+| --- | --- | --- |
+| Where is the link? | `DIRECTORY/current` | Rejected: every consumer would have to change its path |
+| | `DIRECTORY` itself | Chosen. The price: it cannot be a root or a mount point, and `rm -r` frees nothing |
+| Where are the files? | One hidden directory for each root | Deletion by ID needs no path. But a volume below the root would get no files, the parent's permissions would not apply, and moving the parent would break the link |
+| | `.NAME.export-ID` beside the link | The link for a rollback then lies among the files until the commit, dangling, so that `cp -rL` fails just after the job. Names are also limited to 230 bytes |
+| | `.export-ID/NAME` beside the link | Chosen. Consumers see only records and the marker, and a token's prefix applies to the path without its container |
+| When does the link change? | After the commit | No rollback is needed. But the job cannot end with its commit, and a worker that is lost in between fails a job whose old export is already gone |
+| | Before the commit | Chosen. A rollback is one rename of a link that `prepare` has copied, and needs no space |
+| What does a request select? | The catalog's records with the same spelling | Wrong: after `current -> 2027` has become `current -> 2028`, it deletes the export of 2027. After `mv night archive`, it deletes the archive |
+| | What the workers find under the resolved path, and the records of that path that nobody finds | Chosen. A generation that the catalog lacks, as after a restore, is adopted and gets a tombstone like any other |
+| Who deletes a plain export of an earlier release? | The garbage collector, by the marker's attempt | Rejected: a restored copy has the same marker, which was the original problem |
+| | Only a worker that has found it during the job | Chosen. A worker that is down keeps its part, and the job says so |
+| How are jobs ordered? | Guesses about overlapping paths | Deleted |
+| | All export jobs in one queue | An export that waits for a sort or a lost worker would block all others |
+| | By equal spelling, and the workers refuse an overtaken job | Chosen |
+
+A catalog restore turns `writing` into `published`, because the job may have succeeded later. A new leader abandons the generation of
+its predecessor at once, before any worker could reveal a snapshot. So a state that was set before the first registration is marked
+provisional, and a restore undoes it too.
+
+## What the tests found
+
+- **The simulation** (`ExportHistoryTest`) passed about 6,000 seeds and failed two. An export without `--replace` saw no link while the
+  holders' roots were unmounted, and added a second generation. A holder now counts as inspected only if it could use all its roots.
+  After that, 8,000 histories passed, with 7,000 distinct seeds. Its first failure was a wrong invariant: a root that misses a step keeps an empty directory without a link.
+- **The power loss model** lets the two halves of a rename between directories persist independently. The first rollback renamed the only
+  copy of the old link, and could lose it. It now renames a second copy, and uses the original only on a full file system.
+- **A shared root**: two workers that delete one generation make each other fail, as in the sync of a directory that has just gone. That
+  made `inspect` skip a healthy root. The worker now repeats the idempotent removal up to three times.
+- A first version sorted a worker's directories by path instead of keeping the order of `export_roots`, which moved files to other roots.
+
+A mounted object store used to fail after two minutes with "Illegal seek". `prepare` now writes two bytes in descending order, and creates
+the link, so such a root is refused before any record is read.
