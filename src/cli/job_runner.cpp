@@ -3,6 +3,7 @@
 #include "cli/progress_line.h"
 #include "cli/text_output.h"
 #include "util/error.h"
+#include "util/job_reference.h"
 #include "util/random_id.h"
 #include "util/units.h"
 
@@ -51,7 +52,7 @@ pb::JobStatus upload_with_progress(Context& context, client::UploadOptions optio
 void add_job_options(Command command, pb::JobRequest& request) {
   command.add_string("--job-id", "ID", "The same ID and arguments attach to the earlier job",
                      *request.mutable_job_id());
-  command.add_flag("--retry-failed", "If job ID has not succeeded or is outdated, run it again as ID.2 and so on",
+  command.add_flag("--retry-failed", "If job ID has not succeeded or is outdated, run another attempt",
                    [&request] { request.set_retry_failed(true); });
   command.add_option("--priority", "N", "Higher values leave the queue first (default: 0)",
                      [&request](const std::string& value) { request.set_priority(parse_signed_integer(value)); });
@@ -103,7 +104,8 @@ void run_put_job(Context& context, client::UploadOptions options) {
     status = follow_job(context, status);
   } catch (const UnavailableError&) {
     if (!context.get_stop_token().stop_requested() || !client::is_submitted_with(status, options.request)) throw;
-    status = call_with_job_hint(status.job_id(), [&] { return context.get_api().cancel_job(status.job_id()); });
+    status =
+        call_with_job_hint(status.job_id(), [&] { return context.get_api().cancel_job(format_job_reference(status)); });
   }
   report_job(context, status);
 }
@@ -125,7 +127,8 @@ pb::JobStatus follow_job(Context& context, const pb::JobStatus& initial_status) 
   if (client::is_job_finished(initial_status)) return initial_status;
   pb::JobStatus final_status = call_with_job_hint(initial_status.job_id(), [&] {
     try {
-      return context.get_api().wait_for_job(initial_status.job_id(), show_status, context.get_stop_token());
+      return context.get_api().wait_for_job(format_job_reference(initial_status), show_status,
+                                            context.get_stop_token());
     } catch (const CancelledError&) {
       throw;
     } catch (const Error& error) {

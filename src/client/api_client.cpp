@@ -73,12 +73,20 @@ pb::Prediction ApiClient::plan_job(const pb::JobRequest& request, const std::sto
 pb::PutAllocation ApiClient::allocate_put_files(const std::string& job_id, const pb::PutAllocationRequest& request,
                                                 const std::stop_token& stop) {
   return fetch_message<pb::PutAllocation>(*connection_,
-                                          {"POST", get_job_path(job_id) + "/allocations", format_json(request)}, stop);
+                                          {.method = "POST",
+                                           .path = get_job_path(job_id) + "/allocations",
+                                           .json_body = format_json(request),
+                                           .needs_ticket = false},
+                                          stop);
 }
 
 pb::JobStatus ApiClient::commit_put(const std::string& job_id, const pb::PutCommitRequest& request,
                                     const std::stop_token& stop) {
-  return fetch_message<pb::JobStatus>(*connection_, {"POST", get_job_path(job_id) + "/commit", format_json(request)},
+  return fetch_message<pb::JobStatus>(*connection_,
+                                      {.method = "POST",
+                                       .path = get_job_path(job_id) + "/commit",
+                                       .json_body = format_json(request),
+                                       .needs_ticket = false},
                                       stop);
 }
 

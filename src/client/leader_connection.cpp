@@ -1,14 +1,16 @@
 #include "client/leader_connection.h"
 
 #include <httplib.h>
-#include <sys/socket.h>
 
 #include "net/security/tls_context.h"
 #include "net/transport/host_resolver.h"
 #include "proto/common.pb.h"
+#include "proto/request_ticket.pb.h"
 #include "util/concurrency/wait.h"
 #include "util/error.h"
 #include "util/json.h"
+#include "util/random_id.h"
+#include "util/request_ticket.h"
 #include "util/units.h"
 
 namespace pipesort::client {
@@ -19,7 +21,8 @@ constexpr int kHttpUnauthorized = 401;
 constexpr int kHttpNotFound = 404;
 constexpr int kHttpUnavailable = 503;
 constexpr Seconds kProbeTimeout{1};
-constexpr Seconds kRequestTimeout{10};
+// A request has expired by the time that it times out.
+constexpr Seconds kRequestTimeout = kTicketLifetime;
 constexpr Seconds kFirstRetryDelay{0.02};
 constexpr Seconds kMaxRetryDelay{0.25};
 
@@ -51,13 +54,6 @@ std::string describe_transport_error(httplib::Error error) {
 bool is_connection_error(httplib::Error error) {
   using enum httplib::Error;
   return error == Connection || error == ConnectionTimeout || error == SSLConnection || error == SSLServerVerification;
-}
-
-// After an ordinary close, the kernel goes on retransmitting a request that has timed out. The leader could then apply
-// it after the client's exit, and after later commands.
-void discard_unsent_data_on_close(int descriptor) {
-  const linger option{.l_onoff = 1, .l_linger = 0};
-  ::setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
 }
 
 [[noreturn]] void throw_api_error(const pb::Error& error) {
@@ -123,7 +119,7 @@ std::unique_ptr<httplib::ClientImpl> LeaderConnection::take_connection(const net
 }
 
 LeaderConnection::Response LeaderConnection::send_once(const net::Address& address, const ApiRequest& request,
-                                                       Seconds timeout) {
+                                                       Seconds timeout, const std::string& ticket) {
   std::unique_ptr<httplib::ClientImpl> client;
   try {
     client = take_connection(address);
@@ -134,13 +130,13 @@ LeaderConnection::Response LeaderConnection::send_once(const net::Address& addre
   client->set_connection_timeout(timeout);
   client->set_read_timeout(timeout);
   client->set_write_timeout(timeout);
-  if (request.method != "GET" && !request.is_read_only) client->set_socket_options(discard_unsent_data_on_close);
 
   httplib::Request http_request;
   http_request.method = request.method;
   http_request.path = request.path;
   http_request.body = request.json_body;
   http_request.set_header("Content-Type", "application/json");
+  if (!ticket.empty()) http_request.set_header(kTicketHeader, ticket);
   httplib::Result result(nullptr, httplib::Error::Unknown);
   try {
     result = net::send_to_resolved_host(*client, address.host, [&] { return client->send(http_request); });
@@ -165,10 +161,23 @@ LeaderConnection::Response LeaderConnection::send_once(const net::Address& addre
   return {.status = result->status, .body = std::move(result->body)};
 }
 
+LeaderConnection::Response LeaderConnection::send_with_ticket(const net::Address& address, const ApiRequest& request,
+                                                              std::string& ticket) {
+  if (request.method == "GET" || request.is_read_only || !request.needs_ticket)
+    return send_once(address, request, kRequestTimeout);
+  Response response =
+      send_once(address, {"GET", ticket.empty() ? "/v1/ticket" : "/v1/ticket?replaces=" + ticket}, kRequestTimeout);
+  response.has_unknown_outcome = false;
+  if (response.status != kHttpOk) return response;
+  ticket = format_id(parse_json<pb::RequestTicket>(response.body, UnknownFields::kIgnore).ticket());
+  return send_once(address, request, kRequestTimeout, ticket);
+}
+
 std::string LeaderConnection::send(const ApiRequest& request, const std::stop_token& stop) {
   const int coordinator_count = static_cast<int>(config_.coordinators.size());
   const Stopwatch stopwatch;
   bool may_have_been_applied = false;
+  std::string ticket;
   for (Seconds delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     std::vector<std::string> failures;
     const int first_index = std::max(leader_index_.load(), 0);
@@ -181,7 +190,7 @@ std::string LeaderConnection::send(const ApiRequest& request, const std::stop_to
         response = send_once(address, {.method = "GET", .path = "/readyz"}, kProbeTimeout);
       }
       if (response.failure.empty()) {
-        response = send_once(address, request, kRequestTimeout);
+        response = send_with_ticket(address, request, ticket);
         may_have_been_applied |= response.has_unknown_outcome;
       }
       leader_index_ = response.failure.empty() ? index : -1;

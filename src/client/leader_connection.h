@@ -22,6 +22,8 @@ struct ApiRequest {
   std::string json_body;
   // For methods other than GET: the request changes no dataset, job, worker or token.
   bool is_read_only = false;
+  // False for a change that can undo no later command, however late it arrives.
+  bool needs_ticket = true;
 };
 
 // Delivers idempotent HTTP requests to whichever coordinator leads. Thread-safe.
@@ -43,7 +45,10 @@ class LeaderConnection {
 
   // Returns the idle connection if it leads to `address`, and otherwise a new one.
   std::unique_ptr<httplib::ClientImpl> take_connection(const net::Address& address);
-  Response send_once(const net::Address& address, const ApiRequest& request, Seconds timeout);
+  Response send_once(const net::Address& address, const ApiRequest& request, Seconds timeout,
+                     const std::string& ticket = "");
+  // Replaces `ticket`, which is that of the previous try or empty, so that the previous try can no longer take effect.
+  Response send_with_ticket(const net::Address& address, const ApiRequest& request, std::string& ticket);
 
   const ClientConfig config_;
   Mutex mutex_;

@@ -31,15 +31,10 @@ class JobContext {
  public:
   virtual ~JobContext() = default;
 
+  // JobRecord.key, which identifies this attempt in tasks, reservations and logs.
   virtual const std::string& get_job_id() const = 0;
   // The ID in the request, which all attempts of the job share.
   virtual const std::string& get_requested_job_id() const = 0;
-  // The job ID of the latest remembered attempt that had succeeded before this one, or an empty string.
-  virtual std::string get_succeeded_attempt_id() const = 0;
-  // The exports that were submitted after this job, and have succeeded.
-  virtual std::vector<std::string> list_later_export_job_ids() const = 0;
-  // The directories that such unexports have removed.
-  virtual std::set<std::string> list_later_removed_directories() const = 0;
   virtual const CoordinatorOptions& get_options() const = 0;
   // The job clock, for timeouts. It is monotonic, and stands still while the coordinator is blocked.
   virtual double get_seconds() const = 0;
@@ -59,14 +54,6 @@ class JobContext {
 
   // Returns every dataset, also those that have lost their name but still have a reader or a job.
   virtual std::vector<ManifestPointer> list_all_datasets() const = 0;
-  // See ExportLedger.
-  virtual std::set<std::uint64_t> list_changing_export_ids() const = 0;
-  virtual std::set<std::uint64_t> list_removed_part_ids() const = 0;
-
-  // See the fields of JobRecord with these names.
-  virtual const google::protobuf::RepeatedPtrField<std::string>& get_path_prefixes() const = 0;
-  virtual std::map<std::string, std::uint64_t> get_listed_file_counts() const = 0;
-  virtual void commit_listed_file_counts(const std::map<std::string, std::uint64_t>& file_counts) = 0;
 
   // The ID under which the job writes its output. Committed before start(); its files are deleted unless it is
   // published.
@@ -101,6 +88,11 @@ class JobContext {
   virtual void publish(pb::Manifest manifest) = 0;
   // Ends a job that publishes nothing as succeeded.
   virtual void succeed() = 0;
+
+  // For a job with JobDescriptor::checks_own_files. Ends it as succeeded, with the result of an earlier attempt.
+  virtual void keep_result() = 0;
+  // Records why that result is outdated. Throws RefusedError unless the request lets the job run again.
+  virtual void record_outdated_result(const std::string& reason) = 0;
 };
 
 // The logic of one job. The constructor runs at submission and again before start(): it validates the request, has no

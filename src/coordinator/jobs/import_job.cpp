@@ -19,10 +19,11 @@
 namespace pipesort::coordinator {
 namespace {
 
-// Lists the matching files on the addressed workers, and registers them in place, or copies them with parity.
+// Lists the matching files on the addressed workers, and registers them in place, or copies them with parity. A
+// repetition first checks whether the dataset of the earlier attempt is current, and then publishes nothing.
 class ImportJob final : public Job {
  public:
-  ImportJob(pb::ImportRequest request, JobContext& context)
+  ImportJob(pb::ImportRequest request, ImportJobContext& context)
       : request_(std::move(request)),
         context_(context),
         tasks_(context),
@@ -44,19 +45,11 @@ class ImportJob final : public Job {
     }
   }
 
-  void start() override {
-    if (request_.parity()) resolve_protection(request_.replica_count(), true, context_.get_workers(), protection_);
-    if (request_.replica_count() == 0) request_.set_replica_count(1);
-    if (request_.replica_count() > 1) resolve_replica_count(request_.replica_count(), context_.get_workers());
-    list_input();
-  }
+  void start() override { context_.may_keep_output() ? start_check() : start_import(); }
 
   void handle_tick() override {
     if (!changing_file_) return;
-    if (!context_.list_changing_export_ids().contains(changing_file_->export_id) ||
-        context_.list_removed_part_ids().contains(changing_file_->part_id)) {
-      return list_input();
-    }
+    if (!context_.list_changing_export_ids().contains(changing_file_->export_id)) return list_input();
     if (context_.get_seconds() - listing_seconds_ < context_.get_options().failure_timeout_seconds) return;
     throw RefusedError(
         "{} belongs to an export that is being removed, replaced or restored; that ends when all workers are up and "
@@ -75,28 +68,69 @@ class ImportJob final : public Job {
  private:
   bool is_shared() const { return request_.mode() == pb::ImportRequest::shared; }
 
-  void list_input() {
-    TaskSpecs specs = plan_import_listing(request_, context_.get_workers());
-    for (auto& [worker, spec] : specs) {
-      *spec.mutable_list()->mutable_path_prefixes() = context_.get_path_prefixes();
+  void run_listing(TaskSpecs specs, TaskGroup::Callback on_done) {
+    for (auto& [worker, spec] : specs) *spec.mutable_list()->mutable_path_prefixes() = context_.get_path_prefixes();
+    tasks_.run(std::move(specs), std::move(on_done));
+  }
+
+  // Returns false unless a worker was lost during the listing, which the others can repeat.
+  bool try_record_loss(const TaskOutcomes& outcomes) {
+    const auto is_lost = [](const auto& entry) { return entry.second.report.failure().is_loss(); };
+    if (std::ranges::none_of(outcomes, is_lost)) return false;
+    retries_.record_failure(describe_first_failure(outcomes));
+    return true;
+  }
+
+  void start_check() {
+    const WorkerMap& workers = context_.get_workers();
+    context_.set_phase("check");
+    run_listing(request_.parity() ? plan_source_check(request_, workers) : plan_import_listing(request_, workers),
+                std::bind_front(&ImportJob::handle_check, this));
+  }
+
+  void handle_check(const TaskOutcomes& outcomes) {
+    // The dataset may have been removed or lost during the listing.
+    if (!context_.may_keep_output()) return start_import();
+    if (try_record_loss(outcomes)) return start_check();
+    require_import_answers(outcomes);
+    const ManifestPointer output = context_.find_own_output();
+    const std::optional<std::string> reason = request_.parity()
+                                                  ? compare_source_files(request_, *output, outcomes)
+                                                  : compare_listings(request_, output->header(), outcomes);
+    if (reason) {
+      context_.record_outdated_result(*reason);
+      return start_import();
     }
+    if (const auto names = list_unchecked_workers(output->header(), outcomes); !names.empty() && !is_shared()) {
+      context_.add_event("input_not_checked", fmt::format("the workers [{}] are down, or have a disk or volume that "
+                                                          "cannot be listed",
+                                                          fmt::join(names, ", ")));
+    }
+    record_count_ = output->header().tally().record_count();
+    context_.keep_result();
+  }
+
+  void start_import() {
+    if (request_.parity()) resolve_protection(request_.replica_count(), true, context_.get_workers(), protection_);
+    if (request_.replica_count() == 0) request_.set_replica_count(1);
+    if (request_.replica_count() > 1) resolve_replica_count(request_.replica_count(), context_.get_workers());
+    list_input();
+  }
+
+  void list_input() {
     changing_export_ids_ = context_.list_changing_export_ids();
-    removed_part_ids_ = context_.list_removed_part_ids();
     changing_file_.reset();
     context_.set_phase("list");
-    tasks_.run(std::move(specs), std::bind_front(&ImportJob::handle_listing, this));
+    run_listing(plan_import_listing(request_, context_.get_workers()),
+                std::bind_front(&ImportJob::handle_listing, this));
   }
 
   void handle_listing(const TaskOutcomes& outcomes) {
-    const auto is_lost = [](const auto& entry) { return entry.second.report.failure().is_loss(); };
-    if (is_shared() && std::ranges::any_of(outcomes, is_lost)) {
-      retries_.record_failure(describe_first_failure(outcomes));
-      return list_input();
-    }
+    if (is_shared() && try_record_loss(outcomes)) return list_input();
     require_import_answers(outcomes);
     require_complete_roots(request_, context_.get_workers(), outcomes);
     changing_export_ids_.merge(context_.list_changing_export_ids());
-    changing_file_ = find_file_of_exports(outcomes, changing_export_ids_, removed_part_ids_);
+    changing_file_ = find_file_of_exports(outcomes, changing_export_ids_);
     listing_seconds_ = context_.get_seconds();
     if (changing_file_) return context_.set_phase("waiting_for_export");
     validate_imported_exports(request_, outcomes);
@@ -147,19 +181,13 @@ class ImportJob final : public Job {
 
   // Stores what a repeated import compares its input with.
   void record_sources(const TaskOutcomes& outcomes) {
-    if (request_.parity()) {
-      set_source_files(request_, outcomes, context_.get_workers(), manifest_);
-      const ManifestPointer replaced = context_.find_replaced_dataset();
-      if (replaced && (replaced->header().requested_job_id() == context_.get_requested_job_id() ||
-                       replaced->header().job_id() == context_.get_succeeded_attempt_id())) {
-        refuse_partial_delivery(request_, *replaced, manifest_);
-      }
-      return;
-    }
     for (const auto& [worker, outcome] : outcomes) {
       (*manifest_.mutable_header()->mutable_source_fingerprints())[worker] =
           compute_listing_fingerprint(outcome.report.dataset_result());
     }
+    if (!request_.parity()) return;
+    set_source_files(request_, outcomes, manifest_);
+    if (const ManifestPointer copy = context_.find_own_output()) refuse_partial_delivery(request_, *copy, manifest_);
   }
 
   void start_commit() {
@@ -210,15 +238,13 @@ class ImportJob final : public Job {
   }
 
   pb::ImportRequest request_;
-  JobContext& context_;
+  ImportJobContext& context_;
   TaskGroup tasks_;
   PreCommit pre_commit_;
   Ingest ingest_;
   RetryBudget retries_;
   // Those at the start and at the end of the latest listing.
   std::set<std::uint64_t> changing_export_ids_;
-  // Those at its start.
-  std::set<std::uint64_t> removed_part_ids_;
   // Set while the job waits for the cleanup of that export.
   std::optional<FileOfExport> changing_file_;
   double listing_seconds_ = 0;
@@ -232,7 +258,7 @@ class ImportJob final : public Job {
 
 }  // namespace
 
-std::unique_ptr<Job> create_import_job(const pb::ImportRequest& request, JobContext& context) {
+std::unique_ptr<Job> create_import_job(const pb::ImportRequest& request, ImportJobContext& context) {
   return std::make_unique<ImportJob>(request, context);
 }
 

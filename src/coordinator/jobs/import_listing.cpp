@@ -1,5 +1,7 @@
 #include "coordinator/jobs/import_listing.h"
 
+#include <algorithm>
+
 #include "record/sort_key.h"
 #include "util/fingerprint.h"
 #include "util/request_lists.h"
@@ -49,14 +51,12 @@ std::uint64_t compute_metadata_fingerprint(const pb::DatasetTaskResult& result) 
   return fingerprint;
 }
 
-}  // namespace
-
-TaskSpecs plan_import_listing(const pb::ImportRequest& request, const WorkerMap& workers) {
+TaskSpecs plan_list_tasks(const pb::ImportRequest& request, const std::vector<std::string>& worker_names) {
   pb::DatasetHeader header;
   header.set_record_size(request.record_size() == 0 ? record::kDefaultRecordSize : request.record_size());
   const std::vector<std::string> globs = list_globs(request);
   TaskSpecs specs;
-  for (const std::string& worker : list_addressed_workers(request, workers)) {
+  for (const std::string& worker : worker_names) {
     pb::ListTask& task = *get_or_add_spec(specs, worker, header).mutable_list();
     task.mutable_globs()->Add(globs.begin(), globs.end());
     task.set_header_bytes(request.header_bytes());
@@ -64,6 +64,37 @@ TaskSpecs plan_import_listing(const pb::ImportRequest& request, const WorkerMap&
     task.set_record_format(request.record_format());
   }
   return specs;
+}
+
+}  // namespace
+
+TaskSpecs plan_import_listing(const pb::ImportRequest& request, const WorkerMap& workers) {
+  return plan_list_tasks(request, list_addressed_workers(request, workers));
+}
+
+TaskSpecs plan_source_check(const pb::ImportRequest& request, const WorkerMap& workers) {
+  std::vector<std::string> names;
+  for (const auto& [name, worker] : workers) {
+    if (worker.is_live && (request.workers().empty() || std::ranges::count(request.workers(), name) > 0))
+      names.push_back(name);
+  }
+  TaskSpecs specs = plan_list_tasks(request, names);
+  for (auto& [worker, spec] : specs) spec.mutable_list()->set_skips_unusable_roots(true);
+  return specs;
+}
+
+bool is_listing_complete(const TaskOutcome& listing) {
+  const pb::DatasetTaskResult& result = listing.report.dataset_result();
+  return result.import_root_failures().empty() && result.unmounted_root_failures().empty();
+}
+
+std::vector<std::string> list_unchecked_workers(const pb::DatasetHeader& header, const TaskOutcomes& listings) {
+  std::vector<std::string> names;
+  for (const auto& [worker, fingerprint] : header.source_fingerprints()) {
+    if (!listings.contains(worker) || !is_listing_complete(listings.at(worker))) names.push_back(worker);
+  }
+  std::ranges::sort(names);
+  return names;
 }
 
 void require_import_answers(const TaskOutcomes& outcomes) {
@@ -98,9 +129,26 @@ std::uint64_t compute_listing_fingerprint(const pb::DatasetTaskResult& result) {
   return fingerprint;
 }
 
-bool has_listing_fingerprint(const pb::DatasetTaskResult& result, std::uint64_t fingerprint) {
-  // Release 0.4.1 and earlier ones left out the content of files on a tmpfs.
-  return fingerprint == compute_listing_fingerprint(result) || fingerprint == compute_metadata_fingerprint(result);
+std::optional<std::string> compare_listings(const pb::ImportRequest& request, const pb::DatasetHeader& header,
+                                            const TaskOutcomes& listings) {
+  const auto& fingerprints = header.source_fingerprints();
+  bool has_confirmation = false;
+  for (const auto& [worker, outcome] : listings) {
+    // On a shared file system, any worker that took part answers for all.
+    if (request.mode() == pb::ImportRequest::shared && !fingerprints.contains(worker)) continue;
+    const std::uint64_t fingerprint = fingerprints.contains(worker) ? fingerprints.at(worker) : 0;
+    const pb::DatasetTaskResult& result = outcome.report.dataset_result();
+    // Release 0.4.1 and earlier ones left out the content of files on a tmpfs.
+    if (fingerprint != compute_listing_fingerprint(result) && fingerprint != compute_metadata_fingerprint(result))
+      return describe_changed_files(worker);
+    has_confirmation = true;
+  }
+  if (has_confirmation) return std::nullopt;
+  return "no worker that has listed its input files can confirm them";
+}
+
+std::string describe_changed_files(const std::string& worker) {
+  return fmt::format("its input files have changed on worker {}", worker);
 }
 
 }  // namespace pipesort::coordinator

@@ -14,6 +14,7 @@
 #include "coordinator/leader/removal_log.h"
 #include "coordinator/leader/repair_trigger.h"
 #include "coordinator/leader/slow_worker_prober.h"
+#include "coordinator/leader/ticket_table.h"
 #include "coordinator/leader/worker_protocol.h"
 #include "coordinator/sort/sort_admission.h"
 #include "coordinator/store/catalog_restore.h"
@@ -157,14 +158,24 @@ struct Coordinator::State {
     }
   }
 
-  // Returns null if the job has succeeded. Throws its error if it has ended otherwise.
-  JobRunner* find_put_job(const std::string& job_id) const {
-    JobRunner* job = queue.find_job(job_id);
-    const pb::JobStatus status = job != nullptr ? job->get_record().status() : cluster.history.get_status(job_id);
+  const pb::JobRecord& get_attempt(const std::string& reference, const std::string& client_name = "") const {
+    const pb::JobRecord* attempt = queue.find_attempt(reference, client_name);
+    if (attempt == nullptr) throw NotFoundError("job {:?} does not exist", reference);
+    return *attempt;
+  }
+
+  pb::JobStatus get_status(const std::string& key) const {
+    const JobRunner* job = queue.find_job(key);
+    return job != nullptr ? queue.get_status(*job) : cluster.history.get_status(key);
+  }
+
+  // Returns null if the attempt has succeeded. Throws its error if it has ended otherwise.
+  JobRunner* find_put_job(const pb::JobRecord& attempt) const {
+    const pb::JobStatus& status = attempt.status();
     if (!describe_job(status.request()).is_upload())
-      throw InvalidInputError("job {} has kind={}, expected put", job_id, status.kind());
+      throw InvalidInputError("job {} has kind={}, expected put", status.job_id(), status.kind());
     if (status.has_error()) throw Error(static_cast<ErrorCode>(status.error().code()), "{}", status.error().message());
-    return job;
+    return queue.find_job(attempt.key());
   }
 
   catalog::CatalogStore& catalog_store;
@@ -176,6 +187,7 @@ struct Coordinator::State {
   RepairTrigger repair_trigger;
   ImportMonitor import_monitor{cluster};
   DrainMonitor drain_monitor{cluster, queue};
+  TicketTable tickets{term.environment};
   SlowWorkerProber slow_worker_prober{cluster};
 };
 
@@ -228,8 +240,9 @@ void Coordinator::handle_tick() {
   state_->slow_worker_prober.handle_tick();
   state_->cluster.datasets.update_conditions();
   state_->repair_trigger.handle_tick();
-  state_->cluster.exports.handle_tick();
+  state_->cluster.export_collector.handle_tick();
   state_->drain_monitor.handle_tick();
+  state_->tickets.erase_expired_tickets();
   state_->leases.stage_expirations();
   state_->cluster.membership.stage_changed_records();
   state_->commit_with_deletions();
@@ -237,37 +250,46 @@ void Coordinator::handle_tick() {
   state_->end_input();
 }
 
+std::uint64_t Coordinator::issue_ticket(std::uint64_t replaced_ticket) {
+  return state_->tickets.issue_ticket(replaced_ticket);
+}
+
+std::shared_ptr<void> Coordinator::redeem_ticket(std::uint64_t ticket) { return state_->tickets.redeem_ticket(ticket); }
+
 pb::JobStatus Coordinator::submit_job(const pb::JobRequest& request, const std::string& client_name,
                                       const std::vector<std::string>& path_prefixes) {
   state_->begin_input();
   state_->cluster.lineage.require_known_workers(request);
   // Workers that have registered since the last tick are committed with the job, so that a new leader awaits them.
   state_->cluster.membership.stage_changed_records();
-  const std::string job_id = state_->queue.submit_job(request, client_name, path_prefixes);
+  const std::string key = state_->queue.submit_job(request, client_name, path_prefixes);
   state_->end_input();
-  return get_job_status(job_id);
+  return state_->get_status(key);
 }
 
-bool Coordinator::is_check_pending(const pb::JobRequest& request) const {
-  return state_->queue.is_check_pending(request);
+bool Coordinator::has_job(const std::string& job_id) const { return !state_->queue.list_attempts(job_id).empty(); }
+
+std::string Coordinator::resolve_job(const std::string& reference, const std::string& client_name) const {
+  return format_job_reference(state_->get_attempt(reference, client_name).status());
 }
 
-bool Coordinator::has_check(const pb::JobRequest& request) const { return state_->queue.has_check(request); }
-
-pb::JobStatus Coordinator::cancel_job(const std::string& job_id) {
+pb::JobStatus Coordinator::cancel_job(const std::string& reference) {
   state_->begin_input();
-  if (JobRunner* job = state_->queue.find_job(job_id)) job->cancel();
-  pb::JobStatus status = get_job_status(job_id);
+  const std::string key = state_->get_attempt(reference).key();
+  if (JobRunner* job = state_->queue.find_job(key)) job->cancel();
+  pb::JobStatus status = state_->get_status(key);
   state_->end_input();
   return status;
 }
 
-pb::JobStatus Coordinator::get_job_status(const std::string& job_id) const {
-  const JobRunner* job = state_->queue.find_job(job_id);
-  return job != nullptr ? state_->queue.get_status(*job) : state_->cluster.history.get_status(job_id);
+pb::JobStatus Coordinator::get_job_status(const std::string& reference) const {
+  return state_->get_status(state_->get_attempt(reference).key());
 }
 
-bool Coordinator::is_job_finished(const std::string& job_id) const { return state_->queue.find_job(job_id) == nullptr; }
+bool Coordinator::is_job_finished(const std::string& reference) const {
+  const pb::JobRecord* attempt = state_->queue.find_attempt(reference);
+  return attempt == nullptr || is_terminal_state(attempt->status().state());
+}
 
 pb::JobList Coordinator::list_jobs() const {
   std::map<std::uint64_t, pb::JobStatus> statuses = state_->queue.list_statuses();
@@ -304,22 +326,25 @@ pb::Prediction Coordinator::predict_sort(const pb::SortRequest& request) const {
                                 workers, state_->queue.has_budget_holder() ? SpaceLedger(workers) : cluster.space);
 }
 
-pb::PutAllocation Coordinator::allocate_put_files(const std::string& job_id, const pb::PutAllocationRequest& request) {
+pb::PutAllocation Coordinator::allocate_put_files(const std::string& reference,
+                                                  const pb::PutAllocationRequest& request) {
   state_->begin_input();
-  JobRunner* job = state_->find_put_job(job_id);
-  if (job == nullptr) throw InvalidInputError("job {} has been committed, and can allocate no more files", job_id);
-  return job->allocate_put_files(request);
+  const pb::JobRecord& attempt = state_->get_attempt(reference);
+  if (JobRunner* job = state_->find_put_job(attempt)) return job->allocate_put_files(request);
+  throw InvalidInputError("job {} has been committed, and can allocate no more files", attempt.status().job_id());
 }
 
-pb::JobStatus Coordinator::commit_put(const std::string& job_id, const pb::PutCommitRequest& request) {
+pb::JobStatus Coordinator::commit_put(const std::string& reference, const pb::PutCommitRequest& request) {
   state_->begin_input();
-  if (JobRunner* job = state_->find_put_job(job_id)) {
+  const pb::JobRecord& attempt = state_->get_attempt(reference);
+  const std::string key = attempt.key();
+  if (JobRunner* job = state_->find_put_job(attempt)) {
     job->commit_put(request);
   } else {
-    check_repeated_commit(*state_->cluster.history.find_record(job_id), request);
+    check_repeated_commit(attempt, request);
   }
   state_->end_input();
-  return get_job_status(job_id);
+  return state_->get_status(key);
 }
 
 std::uint64_t Coordinator::request_import_check(ImportCheckScope scope) {
@@ -455,7 +480,7 @@ pb::ClientStatus Coordinator::revoke_client(const std::string& name, std::int64_
   for (const auto& [job_id, job] : state_->queue.get_jobs()) {
     const pb::JobRecord& record = job->get_record();
     if (record.status().submitted_by() == name && job->get_descriptor().is_upload() && !record.has_put_commit()) {
-      upload_ids.push_back(job_id);
+      upload_ids.push_back(format_job_reference(record.status()));
     }
   }
   for (const std::string& job_id : upload_ids) cancel_job(job_id);

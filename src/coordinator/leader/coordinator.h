@@ -45,27 +45,32 @@ class Coordinator {
   // Takes how late this process's event loop runs. Returns the delay by which all workers should extend their timeouts.
   double update_cluster_delay(double local_delay_seconds);
 
-  // Queues a job, or returns the earlier job with the same ID and request. Throws RefusedError if that has succeeded,
-  // but its result is gone or its input has changed. While workers check that, it throws UnavailableError, and
-  // is_check_pending() holds until a notify_job_changed().
+  // See TicketTable.
+  std::uint64_t issue_ticket(std::uint64_t replaced_ticket);
+  std::shared_ptr<void> redeem_ticket(std::uint64_t ticket);
+
+  // Queues an attempt, or returns the earlier one that answers the request. Throws RefusedError if the job has
+  // succeeded, is outdated, and may not run again.
   pb::JobStatus submit_job(const pb::JobRequest& request, const std::string& client_name = "",
                            const std::vector<std::string>& path_prefixes = {});
-  bool is_check_pending(const pb::JobRequest& request) const;
-  // Returns whether submit_job() would use a check that has started already.
-  bool has_check(const pb::JobRequest& request) const;
+  // Returns whether any client has a job with that ID.
+  bool has_job(const std::string& job_id) const;
+  // Returns the full JobReference of the attempt that `reference` names for the client. Throws NotFoundError. The
+  // methods below resolve their `reference` as for a client without jobs.
+  std::string resolve_job(const std::string& reference, const std::string& client_name) const;
   // Returns the terminal status, which is that of the job's own outcome if it had finished already.
-  pb::JobStatus cancel_job(const std::string& job_id);
-  pb::JobStatus get_job_status(const std::string& job_id) const;
+  pb::JobStatus cancel_job(const std::string& reference);
+  pb::JobStatus get_job_status(const std::string& reference) const;
   // Cheaper than get_job_status(), for waiting.
-  bool is_job_finished(const std::string& job_id) const;
+  bool is_job_finished(const std::string& reference) const;
   // Oldest first.
   pb::JobList list_jobs() const;
   // Dry run of a sort: applies all checks of submission and admission, and changes nothing.
   pb::Prediction predict_sort(const pb::SortRequest& request) const;
 
-  pb::PutAllocation allocate_put_files(const std::string& job_id, const pb::PutAllocationRequest& request);
+  pb::PutAllocation allocate_put_files(const std::string& reference, const pb::PutAllocationRequest& request);
   // Starts the commit, whose outcome is the job's. May be repeated.
-  pb::JobStatus commit_put(const std::string& job_id, const pb::PutCommitRequest& request);
+  pb::JobStatus commit_put(const std::string& reference, const pb::PutCommitRequest& request);
 
   // Has workers confirm their imported files now. Returns the argument for are_imports_checked().
   std::uint64_t request_import_check(ImportCheckScope scope);

@@ -3,6 +3,7 @@
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/export_job.h"
 #include "coordinator/leader/job_runner.h"
+#include "coordinator/leader/outdated_result.h"
 #include "coordinator/leader/pending_validation.h"
 #include "coordinator/sort/control/sort_job.h"
 #include "util/request_lists.h"
@@ -24,6 +25,7 @@ JobDescriptor describe_sort_job(const pb::SortRequest& request) {
   if (!request.partition_like().empty()) job.names.inputs.push_back(request.partition_like());
   job.choose_reserve_budget = choose_budget_of_sort;
   job.recovery = JobRecovery::kResume;
+  job.find_outdated_reason = find_changed_imported_input;
   job.validate_pending_request = validate_pending_request;
   job.create_job = [](const JobArguments& arguments) -> std::unique_ptr<Job> {
     return std::make_unique<SortJob>(arguments.request.sort(), arguments.context, std::move(arguments.progress));
@@ -45,6 +47,7 @@ JobDescriptor describe_put_job(const pb::PutRequest& request) {
   job.starts_without_budget = true;
   job.choose_reserve_budget = choose_budget_by_status;
   job.recovery = JobRecovery::kKeepUpload;
+  job.find_outdated_reason = find_changed_upload;
   job.create_job = [](const JobArguments& arguments) {
     return create_put_job(arguments.request.put(), arguments.context, arguments.context.is_resumed_upload());
   };
@@ -58,6 +61,7 @@ JobDescriptor describe_import_job(const pb::ImportRequest& request) {
   job.shared_resources = kExportedFilesResource;
   job.starts_without_budget = true;
   job.reserves_space_late = true;
+  job.checks_own_files = true;
   job.choose_reserve_budget = choose_budget_by_status;
   job.create_job = [](const JobArguments& arguments) {
     return create_import_job(arguments.request.import(), arguments.context);
@@ -69,6 +73,7 @@ JobDescriptor describe_verify_job(const pb::VerifyRequest& request) {
   JobDescriptor job{.names = {.inputs = list_inputs(request)}};
   job.names.inputs.insert(job.names.inputs.begin(), request.name());
   job.proof_advice = "check the names and the key with its types; if they are right, create the dataset again";
+  job.find_outdated_reason = find_unverifiable_input;
   job.validate_pending_request = validate_pending_request;
   job.create_job = [](const JobArguments& arguments) {
     return create_verify_job(arguments.request.verify(), arguments.context);
@@ -83,6 +88,12 @@ JobDescriptor describe_export_job(const pb::ExportRequest& request, bool retries
   if (request.replace() || retries) job.exclusive_resources |= kExportedFilesResource;
   // A running export would exclude other exports and imports.
   job.waits_for_input_in_queue = true;
+  job.checks_own_files = retries;
+  job.find_outdated_reason = [](const ClusterState& cluster, const pb::JobRecord& succeeded, const pb::JobRequest&) {
+    const pb::JobStatus& status = succeeded.status();
+    return cluster.exports.find_outdated_reason(status.owner(), status.job_id(),
+                                                status.request().export_().directory());
+  };
   job.create_job = [](const JobArguments& arguments) {
     return create_export_job(arguments.context, arguments.cluster, arguments.context.get_record());
   };

@@ -81,6 +81,8 @@ struct JobDescriptor {
   std::optional<std::size_t> (*choose_reserve_budget)(const BudgetQuery& query) = choose_budget_by_inputs;
 
   JobRecovery recovery = JobRecovery::kRestart;
+  // Users can change its input or output files, so each repetition is an attempt, which may keep the earlier result.
+  bool checks_own_files = false;
   // Replaces the default advice after a ProofError.
   std::string_view proof_advice;
 
@@ -88,6 +90,9 @@ struct JobDescriptor {
   // InvalidInputError if the request is invalid for any generation. If it is null, the constructor's error stands.
   void (*validate_pending_request)(const DatasetRegistry& datasets, const WorkerMap& workers,
                                    const NameWriters& earlier_writers, const pb::JobRecord& record) = nullptr;
+  // Adds to the checks of find_outdated_reason() for a job of this kind. May be null.
+  std::optional<std::string> (*find_outdated_reason)(const ClusterState& cluster, const pb::JobRecord& succeeded,
+                                                     const pb::JobRequest& request) = nullptr;
   // Throws InvalidInputError if the request is invalid.
   std::unique_ptr<Job> (*create_job)(const JobArguments& arguments) = nullptr;
 

@@ -1,15 +1,16 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
-#include "proto/catalog.pb.h"
+#include "coordinator/store/job_history.h"
+#include "util/job_reference.h"
 
-// The rules by which a request, or a stored result, is recognized as an attempt of an earlier job. They compare stored
-// values, because a user may choose an ID such as `ledger.2`, which is spelled like that of an attempt.
+// A job is identified by its owner and its job ID, and has one JobRecord for each attempt.
 namespace pipesort::coordinator {
 
-// The ID in the request, which all attempts of a job share.
-const std::string& get_requested_job_id(const pb::JobRecord& record);
+// In order of submission.
+using JobAttempts = std::vector<const pb::JobRecord*>;
 
 // Leaves out the fields that do not affect the result, which a repeated request may change.
 std::uint64_t compute_argument_fingerprint(pb::JobRequest request);
@@ -20,23 +21,33 @@ std::uint64_t compute_command_fingerprint(pb::JobRequest request);
 // Throws RefusedError unless `request` has the arguments of `earlier`.
 void check_arguments(const pb::JobRecord& earlier, const pb::JobRequest& request);
 
+// Like check_arguments(), but an import may have other expected counts.
+void check_arguments_except_counts(const pb::JobRecord& earlier, pb::JobRequest request);
+
 // Returns whether `request` has the arguments of `earlier`, except for the size of a put's input.
 bool is_same_command(const pb::JobRecord& earlier, pb::JobRequest request);
 
-// Returns whether `request` repeats the job `earlier`. Under retry_failed, another client's job on another output is
-// unrelated, whatever its ID.
-bool is_repeated_job(const pb::JobRecord& earlier, const pb::JobRequest& request, const std::string& client_name);
+// `candidates` are the attempts of all jobs with one job ID, here and below. Returns those of the client's own job.
+// Without one, returns those of a job with the same command, as when an operator repeats a scheduler's script.
+JobAttempts select_repeated_job(JobAttempts candidates, const pb::JobRequest& request, const std::string& client_name);
+
+// Returns null if none matches. Throws InvalidInputError if `reference` has no owner, and several other clients than
+// `client_name` have a job with its ID.
+const pb::JobRecord* select_attempt(JobAttempts candidates, const JobReference& reference,
+                                    const std::string& client_name);
 
 // Throws RefusedError unless `request` has the records of the commit that the put in `record` has accepted.
 void check_repeated_commit(const pb::JobRecord& record, const pb::PutCommitRequest& request);
 
-// Returns whether an attempt of the job in `record` has written `manifest`.
-bool is_written_by_attempt(const pb::Manifest& manifest, const pb::JobRecord& record);
+// Returns whether an attempt of a job with `job_id` has written the dataset.
+bool is_written_under_id(const pb::DatasetHeader& header, const std::string& job_id);
 
-// Returns whether the job in `record` replaces `manifest` as a retry, which needs no `replace` in its request.
-bool is_replaced_by_retry(const pb::Manifest& manifest, const pb::JobRecord& record);
+// Returns whether the dataset is the result of an earlier attempt of the job in `record`, which may then replace it
+// without `replace` in its request.
+bool is_own_output(const pb::DatasetHeader& header, const pb::JobRecord& record);
 
-bool contains_job(const pb::Manifest& manifest, const std::string& requested_job_id);
+// Fills in what earlier releases have not stored. Does nothing to a current record.
+void migrate_job_record(const JobHistory& history, pb::JobRecord& record);
 
 // `client_name` is JobStatus.submitted_by, which is empty for the leader's own jobs.
 bool is_named_client(const std::string& client_name);

@@ -4,10 +4,8 @@
 #include <cmath>
 #include <utility>
 
-#include "coordinator/leader/job_identity.h"
+#include "coordinator/leader/outdated_result.h"
 #include "coordinator/tasks/needed_workers.h"
-#include "util/attempt_id.h"
-#include "util/fingerprint.h"
 #include "util/name.h"
 #include "util/random_id.h"
 
@@ -36,37 +34,35 @@ JobQueue::JobQueue(ClusterState& cluster, catalog::CatalogEntries& entries) : cl
   std::map<std::string, const JobRunner*> last_writers;
   for (pb::JobRecord& record : records) {
     last_sequence_ = std::max(last_sequence_, record.sequence());
-    const std::string job_id = record.status().job_id();
+    migrate_job_record(cluster_.history, record);
+    const std::string key = record.key();
     const JobRunner*& last_writer = last_writers[get_request_names(record.status().request()).output];
     if (record.inherits_output_binding() && last_writer != nullptr)
       copy_output_binding(last_writer->get_record(), record);
     restore_job(std::move(record), entries);
-    last_writer = find_job(job_id);
+    last_writer = find_job(key);
   }
-  for (const auto& [job_id, job] : jobs_) {
-    const auto entry = entries.find(make_catalog_key(kSortPrefix, job_id));
+  for (const auto& [key, job] : jobs_) {
+    const auto entry = entries.find(make_catalog_key(kSortPrefix, key));
     if (entry != entries.end()) job->resume(parse_catalog_entry<pb::SortProgress>(*entry));
   }
 }
 
 void JobQueue::restore_job(pb::JobRecord record, catalog::CatalogEntries& entries) {
-  const std::string job_id = record.status().job_id();
-  if (record.argument_fingerprint() == 0) {
-    record.set_argument_fingerprint(compute_argument_fingerprint(record.status().request()));
-  }
+  const std::string key = record.key();
   if (is_terminal_state(record.status().state())) {
-    cluster_.history.restore_job(std::move(record), std::move(entries[make_catalog_key(kJobDetailPrefix, job_id)]));
+    cluster_.history.restore_job(std::move(record), std::move(entries[make_catalog_key(kJobDetailPrefix, key)]));
     return;
   }
   if (!record.has_current_bindings()) {
     migrate_bindings(cluster_.datasets, cluster_.history, record);
     // The generations in the stored record are no longer pinned.
-    cluster_.term.catalog.put(make_catalog_key(kJobPrefix, job_id), record);
+    cluster_.term.catalog.put(make_catalog_key(kJobPrefix, key), record);
   }
-  JobRunner& job = *(jobs_[job_id] = create_runner(std::move(record)));
+  JobRunner& job = *(jobs_[key] = create_runner(std::move(record)));
   job.add_event("coordinator_failover", "a new leader has taken over the job");
   if (job.get_output_dataset_id() != 0 && job.get_descriptor().recovery == JobRecovery::kRestart) {
-    restarted_job_ids_.push_back(job_id);
+    restarted_keys_.push_back(key);
   }
 }
 
@@ -109,109 +105,109 @@ void JobQueue::check_and_bind_names(pb::JobRecord& record) const {
   }
 }
 
-const pb::JobRecord* JobQueue::find_record(const std::string& job_id) const {
-  const JobRunner* job = find_job(job_id);
-  return job != nullptr ? &job->get_record() : cluster_.history.find_record(job_id);
+const pb::JobRecord* JobQueue::find_record(const std::string& key) const {
+  const JobRunner* job = find_job(key);
+  return job != nullptr ? &job->get_record() : cluster_.history.find_record(key);
 }
 
-std::vector<const pb::JobRecord*> JobQueue::list_attempts(const pb::JobRequest& request,
-                                                          const std::string& client_name) const {
-  std::vector<const pb::JobRecord*> attempts;
-  for (const std::string& job_id : cluster_.history.get_job_ids()) {
-    if (job_id.starts_with(request.job_id())) attempts.push_back(cluster_.history.find_record(job_id));
+JobAttempts JobQueue::list_attempts(const std::string& job_id) const {
+  JobAttempts attempts = cluster_.history.list_attempts(job_id);
+  for (const auto& [key, job] : jobs_) {
+    if (!job->is_finished() && job->get_requested_job_id() == job_id) attempts.push_back(&job->get_record());
   }
-  for (const JobRunner* job : list_by_sequence()) attempts.push_back(&job->get_record());
-  std::erase_if(attempts, [&](const pb::JobRecord* record) { return !is_repeated_job(*record, request, client_name); });
   std::ranges::sort(attempts, {}, &pb::JobRecord::sequence);
   return attempts;
 }
 
-bool JobQueue::is_result_current(const pb::JobRecord& succeeded, pb::JobRequest request) {
-  const std::string& job_id = succeeded.status().job_id();
+const pb::JobRecord* JobQueue::find_attempt(const std::string& reference, const std::string& client_name) const {
+  const JobReference parsed = parse_job_reference(reference);
+  const pb::JobRecord* attempt = select_attempt(list_attempts(parsed.job_id), parsed, client_name);
+  // The key of an attempt of release 0.5.0 is the ID that its client was told, such as ID.2.
+  return attempt != nullptr ? attempt : find_record(reference);
+}
+
+bool JobQueue::is_success_current(const pb::JobRecord& succeeded, const pb::JobRequest& request,
+                                  pb::JobRecord& next_attempt) {
   if (!request.retry_failed() || succeeded.status().kind() != get_job_kind(request))
     check_arguments(succeeded, request);
-  // Only the job's own arguments can show that it is outdated.
-  if (request.has_put() && !is_same_command(succeeded, request)) request.clear_put();
-  const std::optional<std::string> reason = result_checker_.find_outdated_reason(succeeded, request, list_writers());
-  if (!reason) return true;
-  const std::string message = fmt::format("job {} has succeeded, but is outdated: {}", job_id, *reason);
-  if (!request.retry_failed()) throw RefusedError("{}; --retry-failed runs it again", message);
-  cluster_.term.record_event(job_id, "job_outdated", message);
-  return false;
+  next_attempt.set_succeeded_attempt_id(succeeded.key());
+  next_attempt.set_succeeded_dataset_id(succeeded.output_dataset_id());
+  if (const std::optional<std::string> reason = find_outdated_reason(cluster_, succeeded, request)) {
+    require_repeatable_job(succeeded.status().request(), request, *reason);
+    cluster_.term.record_event(succeeded.key(), "job_outdated", *reason);
+    return false;
+  }
+  check_arguments_except_counts(succeeded, request);
+  next_attempt.set_may_keep_result(is_same_command(succeeded, request));
+  // Only an attempt can inspect files, or wait to see whether an unfinished job replaces an input.
+  const JobDescriptor descriptor = describe_job(request);
+  const NameWriters writers = list_writers();
+  const auto is_pending = [&](const std::string& name) {
+    return writers.find_required_job(name, descriptor.names) != nullptr;
+  };
+  // A result outlives the removal of its input, without which no attempt can run.
+  const auto is_removed = [&](const std::string& name) { return !cluster_.datasets.has_name(name); };
+  return std::ranges::none_of(descriptor.names.inputs, is_pending) &&
+         (!descriptor.checks_own_files || std::ranges::any_of(descriptor.names.inputs, is_removed));
 }
 
-std::string JobQueue::choose_attempt_id(const std::string& requested_job_id, const pb::JobRecord* last_attempt) const {
-  std::uint32_t number =
-      last_attempt == nullptr ? 0 : parse_attempt_number(last_attempt->status().job_id(), requested_job_id).value_or(0);
-  while (number < UINT32_MAX) {
-    std::string job_id = make_attempt_id(requested_job_id, ++number);
-    if (find_record(job_id) == nullptr) return job_id;
+const pb::JobRecord* JobQueue::find_answering_attempt(const JobAttempts& attempts, const pb::JobRequest& request,
+                                                      pb::JobRecord& next_attempt) {
+  const pb::JobRecord* succeeded = nullptr;
+  for (const pb::JobRecord* attempt : attempts) {
+    const pb::JobStatus& status = attempt->status();
+    const bool is_resent = request.submission_id() != 0 && status.request().submission_id() == request.submission_id();
+    if (is_resent || !is_terminal_state(status.state())) {
+      check_arguments(*attempt, request);
+      return attempt;
+    }
+    if (status.state() == pb::JobStatus::succeeded) succeeded = attempt;
   }
-  throw RefusedError("job_id={} has no attempt number left", requested_job_id);
-}
-
-pb::JobRequest JobQueue::resolve_attempt_id(pb::JobRequest request) const {
-  if (const pb::JobRecord* named = find_record(request.job_id());
-      request.retry_failed() && named != nullptr && is_same_command(*named, request)) {
-    request.set_job_id(get_requested_job_id(*named));
-  }
-  return request;
+  if (succeeded != nullptr) return is_success_current(*succeeded, request, next_attempt) ? succeeded : nullptr;
+  if (attempts.empty() || request.retry_failed()) return nullptr;
+  check_arguments(*attempts.back(), request);
+  return attempts.back();
 }
 
 std::string JobQueue::submit_job(pb::JobRequest request, const std::string& client_name,
                                  const std::vector<std::string>& path_prefixes) {
   const std::string kind = get_job_kind(request);
   if (request.job_id().empty()) request.set_job_id(kind + "-" + format_id(cluster_.term.environment.generate_id()));
-  request = resolve_attempt_id(std::move(request));
-  // The limit of its size does not include the number of an attempt.
-  if (request.retry_failed() || find_record(request.job_id()) == nullptr) validate_name("job_id", request.job_id());
+  // A client of release 0.5.0 may repeat its command under the ID of an attempt, such as ID.2.
+  if (const pb::JobRecord* named = find_record(request.job_id()); named != nullptr && is_same_command(*named, request))
+    request.set_job_id(named->status().job_id());
+  validate_name("job_id", request.job_id());
   if (!std::isfinite(request.deadline_seconds()) || request.deadline_seconds() < 0) {
     throw InvalidInputError("deadline_seconds={} is negative or not finite", request.deadline_seconds());
   }
-  const std::vector<const pb::JobRecord*> attempts = list_attempts(request, client_name);
-  const pb::JobRecord* succeeded = nullptr;
-  for (const pb::JobRecord* attempt : attempts) {
-    const pb::JobStatus& status = attempt->status();
-    const bool is_resent = request.submission_id() != 0 && status.request().submission_id() == request.submission_id();
-    if (!is_resent && status.state() == pb::JobStatus::succeeded) {
-      succeeded = attempt;
-    } else if (is_resent || !is_terminal_state(status.state()) || !request.retry_failed()) {
-      check_arguments(*attempt, request);
-      return status.job_id();
-    }
-  }
-  if (succeeded != nullptr && is_result_current(*succeeded, request)) {
-    check_arguments(*succeeded, request);
-    return succeeded->status().job_id();
-  }
+  const JobAttempts attempts = select_repeated_job(list_attempts(request.job_id()), request, client_name);
+  pb::JobRecord record;
+  if (const pb::JobRecord* answer = find_answering_attempt(attempts, request, record)) return answer->key();
 
   // Unlike the retirement of a dataset, the deletion of an export cannot be provisional.
   const bool deletes_export =
-      request.has_unexport() || (request.has_export_() && (request.export_().replace() || succeeded != nullptr));
+      request.has_unexport() ||
+      (request.has_export_() && (request.export_().replace() || !record.succeeded_attempt_id().empty()));
   if (deletes_export && is_named_client(client_name) && cluster_.membership.may_catalog_be_outdated()) {
     throw UnavailableError(
         "the new leader lets a named client delete an export only after most workers have registered: start those "
         "that are down, or run `nodes remove`");
   }
-  std::string job_id = choose_attempt_id(request.job_id(), attempts.empty() ? nullptr : attempts.back());
-  pb::JobRecord record;
-  if (request.retry_failed()) record.set_base_job_id(request.job_id());
-  if (succeeded != nullptr) record.set_succeeded_attempt_id(succeeded->status().job_id());
-  for (const pb::JobRecord* attempt : attempts) {
-    const std::uint32_t number = parse_attempt_number(attempt->status().job_id(), request.job_id()).value_or(0);
-    if (request.has_sort() && number > 1 && is_same_command(*attempt, request))
-      record.add_earlier_attempt_numbers(number);
-  }
   record.set_argument_fingerprint(compute_argument_fingerprint(request));
   record.mutable_path_prefixes()->Assign(path_prefixes.begin(), path_prefixes.end());
-  request.set_job_id(job_id);
   pb::JobStatus& status = *record.mutable_status();
-  status.set_job_id(job_id);
+  status.set_job_id(request.job_id());
+  status.set_owner(attempts.empty() ? client_name : attempts.back()->status().owner());
+  status.set_attempt(attempts.empty() ? 1 : attempts.back()->status().attempt() + 1);
   status.set_kind(kind);
   status.set_submitted_by(client_name);
   *status.mutable_request() = std::move(request);
+  // Logs have the key, which is simply the job ID for most jobs.
+  const bool has_plain_key = status.attempt() == 1 && find_record(status.job_id()) == nullptr;
+  std::string key = has_plain_key ? status.job_id() : format_job_reference(status);
+  record.set_key(key);
   add_job(std::move(record));
-  return job_id;
+  return key;
 }
 
 bool JobQueue::has_repair() const {
@@ -235,14 +231,14 @@ void JobQueue::add_job(pb::JobRecord record) {
   job->validate_request(list_writers());
   job->stage_record();
   term.catalog.commit();
-  const std::string job_id = job->get_job_id();
-  term.record_event(job_id, "job_submitted", job->get_record().status().kind());
-  jobs_[job_id] = std::move(job);
+  const std::string key = job->get_job_id();
+  term.record_event(key, "job_submitted", job->get_record().status().kind());
+  jobs_[key] = std::move(job);
   needs_scheduling_ = true;
 }
 
-JobRunner* JobQueue::find_job(const std::string& job_id) const {
-  const auto entry = jobs_.find(job_id);
+JobRunner* JobQueue::find_job(const std::string& key) const {
+  const auto entry = jobs_.find(key);
   return entry == jobs_.end() || entry->second->is_finished() ? nullptr : entry->second.get();
 }
 
@@ -258,16 +254,15 @@ std::map<std::uint64_t, pb::JobStatus> JobQueue::list_statuses() const {
 }
 
 void JobQueue::handle_tick() {
-  for (const auto& [job_id, job] : jobs_) job->handle_tick();
+  for (const auto& [key, job] : jobs_) job->handle_tick();
   refuse_readers_of_stalled_streams();
-  result_checker_.handle_tick();
   cluster_.network.handle_tick(/*has_job=*/!jobs_.empty());
   needs_scheduling_ = true;
 }
 
 std::vector<JobRunner*> JobQueue::list_by_sequence() const {
   std::vector<JobRunner*> jobs;
-  for (const auto& [job_id, job] : jobs_) {
+  for (const auto& [key, job] : jobs_) {
     if (!job->is_finished()) jobs.push_back(job.get());
   }
   std::ranges::sort(jobs, {}, [](const JobRunner* job) { return job->get_record().sequence(); });
@@ -292,7 +287,7 @@ void JobQueue::refuse_readers_of_stalled_streams() {
       job->abort(RefusedError(
           "input {} lacks the result of the earlier job {}, whose stream has stalled for no_progress_timeout={} s; if "
           "that stream depends on this job, start the put after this job",
-          name, writer->get_job_id(), cluster_.term.options.no_progress_timeout_seconds));
+          name, writer->get_requested_job_id(), cluster_.term.options.no_progress_timeout_seconds));
     }
     if (!job->is_finished()) last_writers[output] = job;
   }
@@ -309,15 +304,15 @@ bool JobQueue::schedule_jobs() {
   update_names();
   bool has_changed = std::erase_if(jobs_, [](const auto& entry) { return entry.second->is_finished(); }) > 0;
   needs_scheduling_ = false;
-  for (auto& [job_id, job] : jobs_) {
+  for (auto& [key, job] : jobs_) {
     if (!job->needs_requeue()) continue;
     job->requeue();
     job = create_runner(job->get_record());
   }
   if (cluster_.membership.is_awaiting_workers()) return has_changed;
 
-  for (const std::string& job_id : std::exchange(restarted_job_ids_, {})) {
-    if (JobRunner* job = find_job(job_id)) job->stage_new_output_dataset();
+  for (const std::string& key : std::exchange(restarted_keys_, {})) {
+    if (JobRunner* job = find_job(key)) job->stage_new_output_dataset();
   }
   // A job that was waiting for the space of a retired dataset gets it first.
   cluster_.datasets.stage_unpinned_deletions();

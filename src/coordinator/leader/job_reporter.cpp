@@ -44,7 +44,7 @@ void JobReporter::set_phase(const std::string& phase) {
   if (phase == status_.phase()) return;
   add_phase_time(status_);
   status_.set_phase(phase);
-  cluster_.term.environment.notify_job_changed(status_.job_id());
+  cluster_.term.environment.notify_job_changed(key_);
 }
 
 void JobReporter::add_event(const std::string& kind, const std::string& message) {
@@ -55,7 +55,7 @@ void JobReporter::add_event(const std::string& kind, const std::string& message)
   event.set_elapsed_seconds(get_elapsed_seconds());
   event.set_kind(kind);
   event.set_message(message);
-  cluster_.term.record_event(status_.job_id(), kind, message);
+  cluster_.term.record_event(key_, kind, message);
 }
 
 void JobReporter::confirm_slow_worker(const std::string& worker, const pb::Slowness& slowness) {

@@ -17,8 +17,9 @@ struct QueueWait {
 // Maintains what users see of one job's course: its phases, events, slowdowns, progress and remaining time.
 class JobReporter {
  public:
-  // `status` is that of the job's record, and must outlive this object.
-  JobReporter(ClusterState& cluster, pb::JobStatus& status) : cluster_(cluster), status_(status) {}
+  // `record` must outlive this object.
+  JobReporter(ClusterState& cluster, pb::JobRecord& record)
+      : cluster_(cluster), key_(record.key()), status_(*record.mutable_status()) {}
 
   // Since the submission, by the wall clock.
   double get_elapsed_seconds() const;
@@ -49,6 +50,7 @@ class JobReporter {
   void extrapolate_remaining_time(pb::JobStatus& status) const;
 
   ClusterState& cluster_;
+  const std::string key_;
   pb::JobStatus& status_;
   SlowdownLog slowdown_log_;
   // On the job clock.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "coordinator/core/job_error.h"
+#include "coordinator/leader/contained_jobs.h"
 #include "coordinator/leader/job_identity.h"
 
 namespace pipesort::coordinator {
@@ -35,7 +36,7 @@ JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record, bool& needs_sc
   record_.mutable_status()->clear_stragglers();
 }
 
-JobRunner::~JobRunner() { cluster_.space.release_space(record_.status().job_id()); }
+JobRunner::~JobRunner() { cluster_.space.release_space(record_.key()); }
 
 void JobRunner::stage_earlier_outcome(const pb::JobRecord& earlier, const pb::JobRecord* previous_writer) {
   const bool has_changed = apply_earlier_outcome(earlier, record_);
@@ -57,7 +58,7 @@ void JobRunner::update_names(const NameWriters& earlier_writers) {
   run_guarded([&] {
     check_output_generation(cluster_.datasets, record_);
     check_input_generations(record_);
-    if (has_changed && !has_pending_names()) validate_request(earlier_writers);
+    if (has_changed && !has_pending_names() && !try_keep_result()) validate_request(earlier_writers);
   });
 }
 
@@ -67,7 +68,7 @@ std::unique_ptr<Job> JobRunner::make_job(pb::SortProgress progress) {
 }
 
 void JobRunner::validate_request(const NameWriters& earlier_writers) {
-  if (!has_all_inputs(record_)) return;
+  if (!has_all_inputs(record_) || (record_.may_keep_result() && has_pending_names())) return;
   try {
     record_prediction(*make_job({}));
   } catch (const InvalidInputError&) {
@@ -266,14 +267,14 @@ void JobRunner::request_requeue(const std::string& event_kind, const std::string
 }
 
 void JobRunner::run_put_request(const std::function<void()>& action) {
-  if (!is_running()) throw UnavailableError("job {} is waiting for workers or disk space", get_job_id());
+  if (!is_running()) throw UnavailableError("job {} is waiting for workers or disk space", get_requested_job_id());
   record_progress();
   if (const std::optional<Error> error = run_guarded(action)) throw Error(*error);
 }
 
 pb::PutAllocation JobRunner::allocate_put_files(const pb::PutAllocationRequest& request) {
   if (is_running() && !request.record_counts().empty() && job_->is_allocation_delayed())
-    throw UnavailableError("job {} is waiting for disk space", get_job_id());
+    throw UnavailableError("job {} is waiting for disk space", get_requested_job_id());
   pb::PutAllocation allocation;
   run_put_request([&] { allocation = job_->allocate_put_files(request); });
   if (!allocation.files().empty()) allocation_seconds_ = get_seconds();

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "coordinator/core/cluster_state.h"
+#include "coordinator/core/import_job_context.h"
 #include "coordinator/core/job_usage.h"
 #include "coordinator/core/repair_job_context.h"
 #include "coordinator/core/resumable_job_context.h"
@@ -17,7 +18,7 @@
 namespace pipesort::coordinator {
 
 // Takes one job from the queue to its committed terminal state, and gives it its context.
-class JobRunner final : public ResumableJobContext, public RepairJobContext {
+class JobRunner final : public ResumableJobContext, public ImportJobContext, public RepairJobContext {
  public:
   // Gets the record of a job that has published its output or has failed, before the commit of that outcome.
   using OutcomeCallback = std::function<void(const pb::JobRecord&)>;
@@ -101,11 +102,8 @@ class JobRunner final : public ResumableJobContext, public RepairJobContext {
   // Throws RefusedError, without failing the job, if another client has requested the commit of other records.
   void commit_put(const pb::PutCommitRequest& request);
 
-  const std::string& get_job_id() const override { return record_.status().job_id(); }
-  const std::string& get_requested_job_id() const override;
-  std::string get_succeeded_attempt_id() const override { return record_.succeeded_attempt_id(); }
-  std::vector<std::string> list_later_export_job_ids() const override;
-  std::set<std::string> list_later_removed_directories() const override;
+  const std::string& get_job_id() const override { return record_.key(); }
+  const std::string& get_requested_job_id() const override { return record_.status().job_id(); }
   bool try_wait_for_input() override;
   const CoordinatorOptions& get_options() const override { return term_.options; }
   double get_seconds() const override { return term_.get_seconds(); }
@@ -122,7 +120,6 @@ class JobRunner final : public ResumableJobContext, public RepairJobContext {
   ManifestPointer get_input(const std::string& name) const override;
   ManifestPointer find_replaced_dataset() const override;
   std::vector<ManifestPointer> list_all_datasets() const override;
-  std::set<std::uint64_t> list_removed_part_ids() const override { return cluster_.exports.list_removed_part_ids(); }
   std::set<std::uint64_t> list_changing_export_ids() const override {
     return cluster_.exports.list_changing_export_ids();
   }
@@ -161,10 +158,12 @@ class JobRunner final : public ResumableJobContext, public RepairJobContext {
                         const std::vector<std::pair<std::string, std::uint64_t>>& rewritten_replicas) override;
   void publish(pb::Manifest manifest) override;
   void succeed() override;
+  ManifestPointer find_own_output() const override;
+  bool may_keep_output() const override;
+  void keep_result() override;
+  void record_outdated_result(const std::string& reason) override;
 
  private:
-  std::vector<const pb::JobStatus*> list_later_successes() const;
-
   struct ReserveDemand {
     std::size_t reserve_bytes = 0;
     std::optional<std::size_t> budget_bytes;
@@ -179,6 +178,9 @@ class JobRunner final : public ResumableJobContext, public RepairJobContext {
   }
   // Whether this job reserves its space late, and a put is deleting second replicas for it.
   bool is_awaiting_second_replicas() const;
+  // For an attempt that has waited for the writers of its inputs. Returns whether they have left the earlier result
+  // current, and the job has ended with it.
+  bool try_keep_result();
   std::unique_ptr<Job> make_job(pb::SortProgress progress);
   // Runs code of the job. The result of catch_job_error() fails the job, and is returned.
   std::optional<Error> run_guarded(const std::function<void()>& action);
@@ -211,7 +213,7 @@ class JobRunner final : public ResumableJobContext, public RepairJobContext {
   std::string staged_phase_;
   DatasetPins pins_{cluster_};
   SpaceAdmission space_admission_{cluster_};
-  JobReporter reporter_{cluster_, *record_.mutable_status()};
+  JobReporter reporter_{cluster_, record_};
   JobUsage usage_;
   // On the job clock.
   double staged_seconds_ = 0;

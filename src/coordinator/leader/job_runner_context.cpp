@@ -9,36 +9,6 @@
 
 namespace pipesort::coordinator {
 
-const std::string& JobRunner::get_requested_job_id() const { return coordinator::get_requested_job_id(record_); }
-
-std::vector<const pb::JobStatus*> JobRunner::list_later_successes() const {
-  std::vector<const pb::JobStatus*> statuses;
-  for (const std::string& job_id : cluster_.history.get_job_ids()) {
-    const pb::JobRecord& other = *cluster_.history.find_record(job_id);
-    if (other.sequence() > record_.sequence() && other.status().state() == pb::JobStatus::succeeded) {
-      statuses.push_back(&other.status());
-    }
-  }
-  return statuses;
-}
-
-std::vector<std::string> JobRunner::list_later_export_job_ids() const {
-  std::vector<std::string> job_ids;
-  for (const pb::JobStatus* status : list_later_successes()) {
-    if (status->request().has_export_()) job_ids.push_back(status->job_id());
-  }
-  return job_ids;
-}
-
-std::set<std::string> JobRunner::list_later_removed_directories() const {
-  std::set<std::string> directories;
-  for (const pb::JobStatus* status : list_later_successes()) {
-    if (!status->request().has_unexport() || status->request().unexport().dry_run()) continue;
-    directories.insert(status->export_directories().begin(), status->export_directories().end());
-  }
-  return directories;
-}
-
 bool JobRunner::try_wait_for_input() {
   if (!is_waiting_for_input()) return false;
   request_requeue("input_wait", "the input needs a worker that is down");
@@ -59,6 +29,20 @@ std::vector<ManifestPointer> JobRunner::list_all_datasets() const {
   std::vector<ManifestPointer> manifests;
   for (const DatasetPin& dataset : cluster_.datasets.list_all()) manifests.push_back(dataset->get_manifest());
   return manifests;
+}
+
+ManifestPointer JobRunner::find_own_output() const {
+  ManifestPointer output = find_replaced_dataset();
+  return output && is_own_output(output->header(), record_) ? output : nullptr;
+}
+
+bool JobRunner::may_keep_output() const {
+  const ManifestPointer output = find_own_output();
+  if (!output) return false;
+  const DatasetCondition& condition = cluster_.datasets.get_by_name(get_output_name())->get_condition(get_membership());
+  return condition.health != pb::DatasetStatus::unavailable &&
+         (record_.may_keep_result() ||
+          output->header().command_fingerprint() == compute_command_fingerprint(get_request()));
 }
 
 void JobRunner::commit_listed_file_counts(const std::map<std::string, std::uint64_t>& file_counts) {

@@ -1,8 +1,11 @@
 // The methods of JobRunner that end an attempt, and commit its outcome.
 
+#include "coordinator/leader/contained_jobs.h"
 #include "coordinator/leader/failure_advice.h"
 #include "coordinator/leader/job_identity.h"
 #include "coordinator/leader/job_runner.h"
+#include "coordinator/leader/outdated_result.h"
+#include "coordinator/tasks/job_support.h"
 #include "storage/files/manifest_layout.h"
 
 namespace pipesort::coordinator {
@@ -55,7 +58,7 @@ void JobRunner::publish(pb::Manifest manifest) {
   header.set_name(names.output);
   header.set_dataset_id(record_.output_dataset_id());
   header.set_created_unix_ms(term_.environment.get_unix_ms());
-  header.set_job_id(get_job_id());
+  header.set_job_id(get_requested_job_id());
   header.set_requested_job_id(get_requested_job_id());
   header.set_command_fingerprint(compute_command_fingerprint(get_request()));
   const std::set<std::string> job_ids = list_contained_job_ids(cluster_.datasets, record_);
@@ -70,6 +73,42 @@ void JobRunner::publish(pb::Manifest manifest) {
 
 void JobRunner::succeed() {
   term_.catalog.stage_and_commit([this] { stage_end(pb::JobStatus::succeeded); });
+  cluster_.membership.announce_catalog_version();
+}
+
+void JobRunner::record_outdated_result(const std::string& reason) {
+  require_repeatable_job(get_request(), get_request(), reason);
+  add_event("job_outdated", reason);
+}
+
+bool JobRunner::try_keep_result() {
+  const pb::JobRecord* succeeded = cluster_.history.find_record(record_.succeeded_attempt_id());
+  if (!record_.may_keep_result() || descriptor_.checks_own_files || succeeded == nullptr) return false;
+  if (const std::optional<std::string> reason = find_outdated_reason(cluster_, *succeeded, get_request())) {
+    record_outdated_result(*reason);
+    return false;
+  }
+  pb::JobStatus& status = *record_.mutable_status();
+  status.set_record_size(succeeded->status().record_size());
+  status.set_record_count(succeeded->status().record_count());
+  status.set_dropped_record_count(succeeded->status().dropped_record_count());
+  status.set_checksum(succeeded->status().checksum());
+  keep_result();
+  return true;
+}
+
+void JobRunner::keep_result() {
+  check_output_generation(cluster_.datasets, record_);
+  record_.mutable_status()->set_is_unchanged(true);
+  const ManifestPointer output = find_replaced_dataset();
+  if (!output) return succeed();
+  fill_dataset_status(output->header(), *record_.mutable_status());
+  // The attempt has written no file under its own dataset ID. Later jobs on this name get the kept generation.
+  record_.set_output_dataset_id(output->header().dataset_id());
+  term_.catalog.stage_and_commit([this] {
+    stage_end(pb::JobStatus::succeeded);
+    on_outcome_(record_);
+  });
   cluster_.membership.announce_catalog_version();
 }
 

@@ -275,7 +275,7 @@ bool JobScheduler::preempt_for_deadline() {
     if (waits.empty()) waits = estimate_waits();
     if (!would_miss_deadline(job->get_status(waits.at(job)))) continue;
     next_jobs.at(job)->mark_urgent();
-    victim->preempt(job->get_job_id());
+    victim->preempt(job->get_requested_job_id());
     return true;
   }
   return false;

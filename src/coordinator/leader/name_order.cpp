@@ -1,10 +1,10 @@
 #include "coordinator/leader/name_order.h"
 
 #include <algorithm>
+#include <set>
 
 #include "coordinator/leader/job_descriptor.h"
 #include "coordinator/leader/job_identity.h"
-#include "util/attempt_id.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -40,42 +40,6 @@ void bind_name(const RequestNames& names, const std::string& name, std::uint64_t
 // A job may have begun to read an input that is not pending.
 bool may_rebind_name(const pb::JobRecord& record, const RequestNames& names, const std::string& name) {
   return is_input_name(names, name) ? is_pending_name(record, name) : name == names.output;
-}
-
-// The entry of Manifest.contained_job_ids for a client that repeats a command under the ID of one of its attempts.
-// Other commands may use that ID.
-std::string make_attempt_entry(const std::string& attempt_id, const pb::JobRecord& record) {
-  return fmt::format("{}/{:016x}", attempt_id, compute_command_fingerprint(record.status().request()));
-}
-
-// Returns the entries of `output` for the attempts of the command that has written it, and for their requested IDs.
-// Returns none unless `record` repeats that command under one of those IDs.
-std::set<std::string> list_repeated_job_ids(const pb::Manifest& output, const pb::JobRecord& record) {
-  if (output.header().command_fingerprint() != compute_command_fingerprint(record.status().request())) return {};
-  const std::string suffix = make_attempt_entry("", record);
-  const auto get_base_id = [](const std::string& attempt_id) { return attempt_id.substr(0, attempt_id.rfind('.')); };
-  const std::string& writer_id = output.header().requested_job_id();
-  const std::string writer_base_id = contains_job(output, writer_id + suffix) ? get_base_id(writer_id) : writer_id;
-  std::set<std::string> entries;
-  for (const std::string& entry : output.contained_job_ids()) {
-    if (!entry.ends_with(suffix)) continue;
-    const std::string attempt_id = entry.substr(0, entry.size() - suffix.size());
-    const std::string base_id = get_base_id(attempt_id);
-    // An input may contain unrelated jobs of the same command.
-    if (base_id != writer_id && base_id != writer_base_id) continue;
-    for (const std::string& job_id : {entry, attempt_id, base_id}) {
-      if (contains_job(output, job_id)) entries.insert(job_id);
-    }
-  }
-  const std::string& requested_id = get_requested_job_id(record);
-  if (!entries.contains(requested_id) && !entries.contains(requested_id + suffix)) return {};
-  return entries;
-}
-
-// Up to release 0.4.1, contained_job_ids omits the ID of an attempt and a generated one. Only the header has that of
-// the latest sort.
-bool has_unlisted_sort_id(const pb::DatasetHeader& header) {
-  return header.requested_job_id().empty() && !header.key().empty();
 }
 
 }  // namespace
@@ -216,7 +180,7 @@ void check_output_generation(const DatasetRegistry& datasets, const pb::JobRecor
                        names.output);
   }
   const DatasetPin current = datasets.get_by_name(names.output);
-  if (!names.replaces_output && !is_replaced_by_retry(*current->get_manifest(), record)) {
+  if (!names.replaces_output && !is_own_output(current->get_header(), record)) {
     throw RefusedError("dataset {} already exists: remove it, or use --replace", names.output);
   }
   if (current->get_id() == record.replaced_dataset_id()) return;
@@ -224,54 +188,6 @@ void check_output_generation(const DatasetRegistry& datasets, const pb::JobRecor
       "job {} has written dataset {} while this job was unfinished, and its records would be lost; submit this job "
       "again if it should replace them",
       current->get_header().job_id(), names.output);
-}
-
-std::set<std::string> list_contained_job_ids(const DatasetRegistry& datasets, const pb::JobRecord& record) {
-  std::set<std::string> job_ids;
-  const RequestNames names = get_record_names(record);
-  if (names.merged_inputs.empty()) return job_ids;
-  for (const std::string& name : names.merged_inputs) {
-    const auto manifest = datasets.find_by_id(record.input_dataset_ids().at(name))->get_manifest();
-    job_ids.insert(manifest->contained_job_ids().begin(), manifest->contained_job_ids().end());
-    if (has_unlisted_sort_id(manifest->header())) job_ids.insert(manifest->header().job_id());
-  }
-  job_ids.insert(get_requested_job_id(record));
-  if (record.status().job_id() != get_requested_job_id(record))
-    job_ids.insert(make_attempt_entry(record.status().job_id(), record));
-  for (const std::uint32_t number : record.earlier_attempt_numbers())
-    job_ids.insert(make_attempt_entry(make_attempt_id(get_requested_job_id(record), number), record));
-  // The output of a repetition also stands for the other IDs under which its command has run.
-  if (const std::string& name = names.output; datasets.has_name(name))
-    job_ids.merge(list_repeated_job_ids(*datasets.get_by_name(name)->get_manifest(), record));
-  return job_ids;
-}
-
-void refuse_contained_job(const DatasetRegistry& datasets, const pb::JobRecord& record) {
-  const RequestNames names = get_record_names(record);
-  if (names.merged_inputs.empty()) return;
-  const std::string& job_id = get_requested_job_id(record);
-  const auto contains_records = [&](const pb::Manifest& manifest) {
-    return contains_job(manifest, job_id) || contains_job(manifest, make_attempt_entry(job_id, record)) ||
-           (has_unlisted_sort_id(manifest.header()) && manifest.header().job_id() == job_id);
-  };
-  const std::vector<std::string>& inputs = names.merged_inputs;
-  for (const std::string& name : inputs) {
-    const auto input = datasets.find_by_id(record.input_dataset_ids().at(name))->get_manifest();
-    if (inputs.size() == 1 || !contains_records(*input)) continue;
-    throw RefusedError("input {} already contains the records of job_id={}; another merge needs a new job_id", name,
-                       job_id);
-  }
-  const std::string& name = names.output;
-  if (!datasets.has_name(name) || std::ranges::count(inputs, name) > 0) return;
-  const auto output = datasets.get_by_name(name)->get_manifest();
-  if (!contains_records(*output) || output->header().job_id() == job_id || is_written_by_attempt(*output, record) ||
-      !list_repeated_job_ids(*output, record).empty()) {
-    return;
-  }
-  throw RefusedError(
-      "dataset {} already contains the records of job_id={}, and those that job {} has added would be lost; replacing "
-      "it needs a new job_id",
-      name, job_id, output->header().job_id());
 }
 
 }  // namespace pipesort::coordinator

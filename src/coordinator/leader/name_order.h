@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 
 #include "coordinator/core/dataset_registry.h"
@@ -65,12 +64,5 @@ void check_input_generations(const pb::JobRecord& record);
 // Throws RefusedError if the output's name is taken and the job does not replace it, or if it has another generation
 // than the job has bound, unless it has been removed and is not an input.
 void check_output_generation(const DatasetRegistry& datasets, const pb::JobRecord& record);
-
-// Returns Manifest.contained_job_ids for the output of `record`.
-std::set<std::string> list_contained_job_ids(const DatasetRegistry& datasets, const pb::JobRecord& record);
-
-// Throws RefusedError if the datasets show that the sort in `record` has succeeded before, and that repeating it would
-// add its records twice or discard those of later jobs.
-void refuse_contained_job(const DatasetRegistry& datasets, const pb::JobRecord& record);
 
 }  // namespace pipesort::coordinator

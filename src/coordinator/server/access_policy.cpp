@@ -45,6 +45,7 @@ RoutePolicy get_route_policy(const Route& route) {
       {"GET /v1/jobs", {kMonitor, "list_jobs", kNotAudited}},
       {"GET /v1/jobs/{job_id}", {kMonitor, "get_job", kNotAudited}},
       {"GET /v1/nodes", {kMonitor, "list_nodes", kNotAudited}},
+      {"GET /v1/ticket", {kMonitor, "get_ticket", kNotAudited}},
       {"POST /v1/plan", {kMonitor, "plan_job", kNotAudited}},
 
       {"GET /v1/datasets/{name}/layout", {kReader, "read_layout"}},

@@ -5,7 +5,6 @@
 #include <charconv>
 
 #include "coordinator/leader/job_descriptor.h"
-#include "coordinator/leader/result_checker.h"
 #include "coordinator/server/access_policy.h"
 #include "coordinator/server/access_routes.h"
 #include "coordinator/server/dataset_layout.h"
@@ -13,8 +12,10 @@
 #include "coordinator/server/serve_request.h"
 #include "coordinator/server/status_page.h"
 #include "proto/access.pb.h"
+#include "proto/request_ticket.pb.h"
 #include "storage/replica_signature.h"
 #include "util/error.h"
+#include "util/job_reference.h"
 #include "util/json.h"
 #include "util/units.h"
 
@@ -83,38 +84,11 @@ class JobWaiter {
  public:
   explicit JobWaiter(LeaderState& state) : state_(state) {}
 
-  // Returns the job's ID. If the workers take longer to check an earlier result, the client has to repeat its request.
-  std::string submit_job(const pb::JobRequest& request, const std::string& client_name,
-                         const std::vector<std::string>& path_prefixes) {
-    constexpr Seconds kCheckTimeout{6};
-    const auto submit_and_wait = [&](int max_wait_count) {
-      for (int wait_count = 0;; ++wait_count) {
-        try {
-          return state_.call(&Coordinator::submit_job, request, client_name, path_prefixes);
-        } catch (const CheckPendingError&) {
-          if (wait_count == max_wait_count) throw;
-        }
-        wait_until([&](const Coordinator& coordinator) { return !coordinator.is_check_pending(request); },
-                   kCheckTimeout);
-      }
-    };
-    // Without a submission_id, a check from before this request may belong to an earlier submission.
-    const bool has_earlier_check = request.submission_id() == 0 && state_.call(&Coordinator::has_check, request);
-    const pb::JobStatus status = submit_and_wait(/*max_wait_count=*/1);
-    if (!has_earlier_check || status.state() != pb::JobStatus::succeeded) return status.job_id();
-    // Only a new check confirms the success. A retry could not use its result either, so this request waits longer.
-    try {
-      return submit_and_wait(static_cast<int>(kMaxWaitSeconds / kCheckTimeout.count())).job_id();
-    } catch (const CheckPendingError& error) {
-      throw UnavailableError("{}; a check that outlasts a request needs a submission_id", error.what());
-    }
-  }
-
-  HttpResponse respond_with_status(const std::string& job_id, const JobQuery& query) {
+  HttpResponse respond_with_status(const std::string& reference, const JobQuery& query) {
     if (query.timeout.count() > 0) {
-      wait_until([&](const Coordinator& coordinator) { return coordinator.is_job_finished(job_id); }, query.timeout);
+      wait_until([&](const Coordinator& coordinator) { return coordinator.is_job_finished(reference); }, query.timeout);
     }
-    pb::JobStatus status = state_.call(&Coordinator::get_job_status, job_id);
+    pb::JobStatus status = state_.call(&Coordinator::get_job_status, reference);
     if (query.is_summary && (status.state() == pb::JobStatus::queued || status.state() == pb::JobStatus::running)) {
       status.clear_nodes();
       status.clear_utilization();
@@ -141,44 +115,53 @@ HttpResponse submit_job(LeaderState& state, JobWaiter& waiter, const HttpRequest
   const JobQuery query = parse_job_query(request);
   const auto job = parse_json<pb::JobRequest>(request.body);
   check_job_permission(request.client, job);
-  state.check_imports(ImportCheckScope::kSuspectWorkers);
-  const net::Access path_access = describe_job(job).paths.access;
-  const std::string job_id =
-      waiter.submit_job(job, request.client.name, request.client.limits.list_prefixes(path_access));
-  request.audit.add_field("job_id", job_id);
+  const JobDescriptor descriptor = describe_job(job);
+  // Whether a repeated job is outdated depends on the present state of its imported input.
+  const bool may_repeat_reader = !descriptor.names.inputs.empty() && state.call(&Coordinator::has_job, job.job_id());
+  state.check_imports(may_repeat_reader ? ImportCheckScope::kAllWorkers : ImportCheckScope::kSuspectWorkers);
+  const pb::JobStatus status = state.call(&Coordinator::submit_job, job, request.client.name,
+                                          request.client.limits.list_prefixes(descriptor.paths.access));
+  request.audit.add_field("job_id", status.job_id());
   // The job runs even if this process does not outlive the wait.
   request.audit.log_success();
-  return waiter.respond_with_status(job_id, query);
+  return waiter.respond_with_status(format_job_reference(status), query);
 }
 
-void require_own_job(LeaderState& state, const HttpRequest& request) {
-  const pb::JobStatus job = state.call(&Coordinator::get_job_status, request.path_parameter);
+// Returns the reference to the attempt that the request's path names.
+std::string resolve_job(LeaderState& state, const HttpRequest& request) {
+  return state.call(&Coordinator::resolve_job, request.path_parameter, request.client.name);
+}
+
+// Also throws PermissionError unless the client may change that attempt.
+std::string resolve_own_job(LeaderState& state, const HttpRequest& request) {
+  std::string reference = resolve_job(state, request);
+  const pb::JobStatus job = state.call(&Coordinator::get_job_status, reference);
   check_job_owner(request.client, job);
   // Another token with this name, and with other limits, may have submitted it.
   check_job_permission(request.client, job.request());
+  return reference;
 }
 
 HttpResponse cancel_job(LeaderState& state, const HttpRequest& request) {
   refuse_body_fields(request);
-  require_own_job(state, request);
-  return respond(state, &Coordinator::cancel_job, request.path_parameter);
+  return respond(state, &Coordinator::cancel_job, resolve_own_job(state, request));
 }
 
 HttpResponse allocate_put_files(LeaderState& state, const HttpRequest& request) {
   const auto files = parse_json<pb::PutAllocationRequest>(request.body);
-  require_own_job(state, request);
-  pb::PutAllocation allocation = state.call(&Coordinator::allocate_put_files, request.path_parameter, files);
+  const std::string reference = resolve_own_job(state, request);
+  pb::PutAllocation allocation = state.call(&Coordinator::allocate_put_files, reference, files);
   storage::sign_writable_replicas(request.client, allocation);
   return {format_json(allocation)};
 }
 
 HttpResponse commit_put(LeaderState& state, const HttpRequest& request) {
   auto commit = parse_json<pb::PutCommitRequest>(request.body);
-  require_own_job(state, request);
+  const std::string reference = resolve_own_job(state, request);
   for (pb::DataFile& file : *commit.mutable_files()) {
     for (pb::Replica& replica : *file.mutable_replicas()) replica.clear_signature();
   }
-  return respond(state, &Coordinator::commit_put, request.path_parameter, commit);
+  return respond(state, &Coordinator::commit_put, reference, commit);
 }
 
 std::vector<Route> create_job_routes(LeaderState& state) {
@@ -190,8 +173,9 @@ std::vector<Route> create_job_routes(LeaderState& state) {
           {"GET", "/v1/jobs", [&](const HttpRequest&) { return respond(state, &Coordinator::list_jobs); }},
           {"GET",
            "/v1/jobs/{job_id}",
-           [waiter](const HttpRequest& request) {
-             return waiter->respond_with_status(request.path_parameter, parse_job_query(request));
+           [&state, waiter](const HttpRequest& request) {
+             const JobQuery query = parse_job_query(request);
+             return waiter->respond_with_status(resolve_job(state, request), query);
            },
            {"wait_seconds", "view"}},
           {"POST", "/v1/jobs/{job_id}/cancel", [&](const HttpRequest& request) { return cancel_job(state, request); }},
@@ -338,6 +322,26 @@ std::vector<Route> create_coordinator_routes(const catalog::CoordinatorRegistry&
            }}};
 }
 
+std::vector<Route> create_ticket_routes(LeaderState& state) {
+  const auto issue_ticket = [&state](const HttpRequest& request) {
+    pb::RequestTicket result;
+    result.set_ticket(state.call(&Coordinator::issue_ticket, parse_query_id(request, "replaces").value_or(0)));
+    return HttpResponse{format_json(result)};
+  };
+  return {{"GET", "/v1/ticket", issue_ticket, {"replaces"}}};
+}
+
+// Returns `route` with a handler that refuses a request whose ticket has expired.
+Route add_ticket_check(LeaderState& state, Route route) {
+  route.handler = [&state, handler = std::move(route.handler)](const HttpRequest& request) {
+    if (request.ticket.empty() || request.method == "GET") return handler(request);
+    const std::shared_ptr<void> running_request =
+        state.call(&Coordinator::redeem_ticket, parse_id("ticket", request.ticket));
+    return handler(request);
+  };
+  return route;
+}
+
 }  // namespace
 
 std::vector<Route> create_api_routes(const ApiContext& context) {
@@ -345,12 +349,12 @@ std::vector<Route> create_api_routes(const ApiContext& context) {
   std::vector<Route> routes;
   for (const std::vector<Route>& group :
        {create_job_routes(state), create_dataset_routes(state), create_lease_routes(state), create_node_routes(state),
-        create_coordinator_routes(context.registry), create_access_routes(state),
+        create_ticket_routes(state), create_coordinator_routes(context.registry), create_access_routes(state),
         create_monitoring_routes(state, context.metrics), create_status_page_routes()}) {
     for (const Route& route : group) {
       routes.push_back(route);
       routes.back().handler = [context, &counter = context.metrics.add_request_counter(route.method, route.path),
-                               route](const HttpRequest& request) {
+                               route = add_ticket_check(state, route)](const HttpRequest& request) {
         counter.Increment();
         return serve_request(route, request, context);
       };

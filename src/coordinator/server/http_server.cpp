@@ -4,6 +4,7 @@
 #include "util/error.h"
 #include "util/json.h"
 #include "util/logging.h"
+#include "util/request_ticket.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -144,6 +145,7 @@ HttpRequest convert_request(const httplib::Request& request, const net::Credenti
           .path_parameter = request.matches.size() > 1 ? request.matches.str(1) : "",
           .query = {request.params.begin(), request.params.end()},
           .authorization = request.get_header_value("Authorization"),
+          .ticket = request.get_header_value(kTicketHeader),
           .client = authenticate(request, "Authorization", credentials).value_or(net::ClientIdentity()),
           .client_host = is_forwarded ? request.get_header_value(kForwardedForHeader) : request.remote_addr,
           .is_forwarded = is_forwarded,

@@ -43,6 +43,8 @@ struct HttpRequest {
   std::string body;
   // The value of the Authorization header.
   std::string authorization;
+  // The value of kTicketHeader, or empty.
+  std::string ticket;
   // Whose token that is, whether it is revoked or not. Without a name for a route that requires no token.
   net::ClientIdentity client;
   // An IP address. For a forwarded request it is that of the standby's client.

@@ -7,6 +7,7 @@
 #include "net/security/openssl.h"
 #include "net/transport/host_resolver.h"
 #include "util/error.h"
+#include "util/request_ticket.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -63,6 +64,7 @@ HttpResponse LeaderProxy::forward_request(const HttpRequest& request) const {
                        {"Content-Type", "application/json"},
                        {kProxyAuthorizationHeader, "Bearer " + credentials_.token},
                        {kForwardedForHeader, request.client_host}};
+  if (!request.ticket.empty()) forwarded.set_header(kTicketHeader, request.ticket);
   std::future<httplib::Result> pending_result = std::async(std::launch::async, [&] {
     return net::send_to_resolved_host(*client, leader->host, [&] { return client->send(forwarded); });
   });

@@ -59,7 +59,7 @@ void add_job_metrics(const pb::JobList& jobs, std::vector<prometheus::MetricFami
       if (job.lateness_seconds() > 0) late_finish_time = std::max(late_finish_time, finish_time);
       continue;
     }
-    const Labels labels{{"job_id", job.job_id()}, {"kind", job.kind()}};
+    const Labels labels{{"job_id", job.job_id()}, {"kind", job.kind()}, {"owner", job.owner()}};
     progress.add(labels, job.progress());
     elapsed.add(labels, job.elapsed_seconds());
     remaining.add(labels, job.remaining_seconds());

@@ -44,25 +44,27 @@ void JobHistory::restore_job(pb::JobRecord record, std::string detail) {
   // Release 0.2.0 stored no lateness.
   fill_deadline_status(*record.mutable_status());
   last_end_sequence_ = record.end_sequence();
-  job_ids_.push_back(record.status().job_id());
+  job_ids_.push_back(record.key());
+  keys_by_job_id_.emplace(record.status().job_id(), record.key());
   detail_bytes_ += detail.size();
   entries_[job_ids_.back()] = {std::move(record), std::move(detail)};
 }
 
 void JobHistory::stage_job(pb::JobRecord record) {
-  const std::string job_id = record.status().job_id();
+  const std::string key = record.key();
   ++staged_count_;
   record.set_end_sequence(last_end_sequence_ + 1);
   const pb::JobStatus detail = extract_detail(*record.mutable_status());
-  term_.catalog.put(make_catalog_key(kJobPrefix, job_id), record);
-  term_.catalog.put(make_catalog_key(kJobDetailPrefix, job_id), detail);
+  term_.catalog.put(make_catalog_key(kJobPrefix, key), record);
+  term_.catalog.put(make_catalog_key(kJobDetailPrefix, key), detail);
   restore_job(std::move(record), detail.SerializeAsString());
 
   while (job_ids_.size() > std::max<std::size_t>(term_.options.max_finished_job_count, 1)) {
-    const std::string& oldest_id = job_ids_.front();
-    stage_detail_deletion(oldest_id);
-    term_.catalog.erase(make_catalog_key(kJobPrefix, oldest_id));
-    entries_.erase(oldest_id);
+    const std::string& oldest_key = job_ids_.front();
+    stage_detail_deletion(oldest_key);
+    term_.catalog.erase(make_catalog_key(kJobPrefix, oldest_key));
+    keys_by_job_id_.erase({entries_.at(oldest_key).record.status().job_id(), oldest_key});
+    entries_.erase(oldest_key);
     job_ids_.pop_front();
   }
   for (std::size_t index = 0; index + 1 < job_ids_.size() && detail_bytes_ > kMaxDetailBytes; ++index) {
@@ -70,22 +72,31 @@ void JobHistory::stage_job(pb::JobRecord record) {
   }
 }
 
-void JobHistory::stage_detail_deletion(const std::string& job_id) {
-  detail_bytes_ -= std::exchange(entries_.at(job_id).detail, {}).size();
-  term_.catalog.erase(make_catalog_key(kJobDetailPrefix, job_id));
+void JobHistory::stage_detail_deletion(const std::string& key) {
+  detail_bytes_ -= std::exchange(entries_.at(key).detail, {}).size();
+  term_.catalog.erase(make_catalog_key(kJobDetailPrefix, key));
 }
 
-const pb::JobRecord* JobHistory::find_record(const std::string& job_id) const {
-  const auto entry = entries_.find(job_id);
+const pb::JobRecord* JobHistory::find_record(const std::string& key) const {
+  const auto entry = entries_.find(key);
   return entry == entries_.end() ? nullptr : &entry->second.record;
 }
 
-pb::JobStatus JobHistory::get_status(const std::string& job_id) const {
-  const auto entry = entries_.find(job_id);
-  if (entry == entries_.end()) throw NotFoundError("job {:?} does not exist", job_id);
+std::vector<const pb::JobRecord*> JobHistory::list_attempts(const std::string& job_id) const {
+  std::vector<const pb::JobRecord*> records;
+  for (auto entry = keys_by_job_id_.lower_bound({job_id, ""}); entry != keys_by_job_id_.end() && entry->first == job_id;
+       ++entry) {
+    records.push_back(find_record(entry->second));
+  }
+  return records;
+}
+
+pb::JobStatus JobHistory::get_status(const std::string& key) const {
+  const auto entry = entries_.find(key);
+  if (entry == entries_.end()) throw NotFoundError("job {:?} does not exist", key);
   pb::JobStatus status = entry->second.record.status();
   if (!status.MergeFromString(entry->second.detail)) {
-    throw CorruptionError("catalog key={} is not a valid JobStatus", make_catalog_key(kJobDetailPrefix, job_id));
+    throw CorruptionError("catalog key={} is not a valid JobStatus", make_catalog_key(kJobDetailPrefix, key));
   }
   return status;
 }

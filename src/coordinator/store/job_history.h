@@ -2,7 +2,9 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "coordinator/store/term_state.h"
 
@@ -27,10 +29,12 @@ class JobHistory {
   void stage_job(pb::JobRecord record);
 
   // The record lacks the details. Returns null for an unknown job.
-  const pb::JobRecord* find_record(const std::string& job_id) const;
+  const pb::JobRecord* find_record(const std::string& key) const;
   // Throws NotFoundError.
-  pb::JobStatus get_status(const std::string& job_id) const;
-  // In the order in which they finished.
+  pb::JobStatus get_status(const std::string& key) const;
+  // Returns the attempts of all jobs with `job_id`, in no particular order.
+  std::vector<const pb::JobRecord*> list_attempts(const std::string& job_id) const;
+  // Returns each JobRecord.key, in the order in which the attempts finished.
   const std::deque<std::string>& get_job_ids() const { return job_ids_; }
   // The number of calls of stage_job().
   std::uint64_t get_staged_count() const { return staged_count_; }
@@ -41,11 +45,12 @@ class JobHistory {
     std::string detail;
   };
 
-  void stage_detail_deletion(const std::string& job_id);
+  void stage_detail_deletion(const std::string& key);
 
   TermState& term_;
   std::map<std::string, Entry> entries_;
   std::deque<std::string> job_ids_;
+  std::set<std::pair<std::string, std::string>> keys_by_job_id_;
   std::uint64_t staged_count_ = 0;
   std::uint64_t last_end_sequence_ = 0;
   std::size_t detail_bytes_ = 0;

@@ -2,11 +2,9 @@
 #include <sys/sysmacros.h>
 
 #include <array>
-#include <map>
 #include <set>
 
 #include "io/paths.h"
-#include "io/small_file.h"
 #include "net/rpc/channel.h"
 #include "record/input_validation.h"
 #include "storage/files/file_store.h"
@@ -48,15 +46,12 @@ const io::Disk* find_missing_disk(const io::DiskSet& disks, const storage::RootC
   return find_failed_disk_of_root(disks, root);
 }
 
-// Returns the roots whose disk has failed, and those of `entered_roots` whose volume is not mounted.
-std::set<std::filesystem::path> add_root_failures(const TaskRun& run, const storage::RootCalls& calls,
-                                                  const std::set<std::filesystem::path>& entered_roots,
-                                                  pb::DatasetTaskResult& result) {
-  std::set<std::filesystem::path> missing_roots;
+// Reports the roots whose disk has failed, and those of `entered_roots` whose volume is not mounted.
+void add_root_failures(const TaskRun& run, const storage::RootCalls& calls,
+                       const std::set<std::filesystem::path>& entered_roots, pb::DatasetTaskResult& result) {
   for (const std::filesystem::path& root : run.get_context().import_roots) {
     const io::Disk* disk = find_missing_disk(*run.get_context().disks, calls, root);
     if (disk == nullptr) continue;
-    missing_roots.insert(root);
     result.add_import_root_failures(
         fmt::format("import root {:?} may lack files, because disk {:?} has failed or is not mounted", root.string(),
                     disk->get_directory().string()));
@@ -65,113 +60,8 @@ std::set<std::filesystem::path> add_root_failures(const TaskRun& run, const stor
     try {
       run.get_context().require_mounted_root(calls, root);
     } catch (const IoError& error) {
-      missing_roots.insert(root);
       result.add_unmounted_root_failures(error.what());
     }
-  }
-  return missing_roots;
-}
-
-// Throws ResourceLimitError, which says nothing about the root.
-bool can_list_root(const storage::RootCalls& calls, const std::filesystem::path& root) {
-  try {
-    calls.run(root, [root] {
-      // A pattern without a wildcard in its first component needs no permission to read the root.
-      if (io::get_file_system().scandir(root, [](const std::string&) {}) != 0 && errno != EACCES)
-        io::throw_errno("list", root);
-    });
-    return true;
-  } catch (const io::ResourceLimitError&) {
-    throw;
-  } catch (const IoError&) {
-    return false;
-  }
-}
-
-// The mount point of a missing volume often has no permissions, so that nothing is written to it.
-void add_forbidden_directories(const std::set<std::filesystem::path>& directories,
-                               const std::set<std::filesystem::path>& missing_roots, pb::DatasetTaskResult& result) {
-  for (const std::filesystem::path& directory : directories) {
-    if (std::ranges::none_of(missing_roots, std::bind_front(storage::is_within_directory, directory))) {
-      result.add_forbidden_directories(directory / "");
-    }
-  }
-}
-
-void set_complete_roots(const PathList& roots, const std::set<std::filesystem::path>& skipped_roots,
-                        pb::DatasetTaskResult& result) {
-  result.set_has_skipped_roots(true);
-  for (const std::filesystem::path& root : roots) {
-    const auto overlaps_root = [&](const std::filesystem::path& skipped_root) {
-      return storage::is_within_directory(root, skipped_root) || storage::is_within_directory(skipped_root, root);
-    };
-    if (std::ranges::none_of(skipped_roots, overlaps_root)) result.add_complete_roots(root / "");
-  }
-}
-
-struct VisitedRoots {
-  std::set<std::filesystem::path> entered;
-  // The remaining fields are empty without ListTask.skips_unusable_roots.
-  std::set<std::filesystem::path> skipped;
-  std::set<std::filesystem::path> forbidden_directories;
-  // The IoError that has ended the walk of each root.
-  std::map<std::filesystem::path, std::exception_ptr> errors;
-
-  // Call it in the handler of an IoError. The files of a failed volume are not checked, like those of a failed disk.
-  void record_current_error(const std::filesystem::path& root) {
-    try {
-      throw;
-    } catch (const io::DiskFailedError&) {
-      skipped.insert(root);
-    } catch (const IoError&) {
-      errors.emplace(root, std::current_exception());
-    }
-  }
-};
-
-// Rethrows the error of a usable root, whose remaining files may include a correction.
-void add_root_states(const TaskRun& run, const storage::RootCalls& calls, VisitedRoots roots,
-                     pb::DatasetTaskResult& result) {
-  const std::set<std::filesystem::path> missing_roots = add_root_failures(run, calls, roots.entered, result);
-  for (const auto& [root, error] : roots.errors) {
-    // The failure is transient, so the submitter's retries outlast the deletion of a directory.
-    if (can_list_root(calls, root) && !missing_roots.contains(root)) std::rethrow_exception(error);
-    roots.skipped.insert(root);
-  }
-  if (run.get_spec().list().skips_unusable_roots()) roots.skipped.insert(missing_roots.begin(), missing_roots.end());
-  add_forbidden_directories(roots.forbidden_directories, missing_roots, result);
-  if (!roots.skipped.empty()) set_complete_roots(calls.get_roots(), roots.skipped, result);
-}
-
-bool is_readable_file(const storage::RootCalls& calls, const std::string& path) {
-  try {
-    calls.run(path, [path] { io::read_file_range(path, /*offset=*/0, /*size=*/1); });
-    return true;
-  } catch (const IoError&) {
-    return false;
-  }
-}
-
-// Returns only the identity, which shows whether it is the file that was copied. Returns nothing if it has none.
-std::optional<pb::ListedFile> describe_unreadable_file(const storage::RootCalls& calls, const std::string& path) {
-  try {
-    const io::FileStatus status = calls.run(path, [path] {
-      struct stat raw_status {};
-      if (io::get_file_system().stat(path, raw_status) != 0) io::throw_errno("stat", path);
-      return io::convert_status(raw_status);
-    });
-    pb::ListedFile listed;
-    pb::ImportedFile& file = *listed.mutable_file();
-    file.set_path(path);
-    file.set_inode(status.inode);
-    file.set_size(status.size);
-    file.set_mtime_ns(status.mtime_ns);
-    file.set_ctime_ns(status.ctime_ns);
-    return listed;
-  } catch (const io::ResourceLimitError&) {
-    throw;
-  } catch (const IoError&) {
-    return std::nullopt;
   }
 }
 
@@ -248,18 +138,17 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   pb::DatasetTaskResult result;
   std::size_t file_count = 0;
   std::size_t listing_size = 0;
-  VisitedRoots roots;
-  const auto record_entry = [&](const std::filesystem::path& root) { roots.entered.insert(root); };
-  RootCallback record_skip;
-  RootCallback record_forbidden;
-  RootCallback record_walk_error;
+  std::set<std::filesystem::path> entered_roots;
+  const auto record_entry = [&](const std::filesystem::path& root) { entered_roots.insert(root); };
+  // add_root_failures() reports such a root.
+  const auto has_failed_disk = [&](const std::filesystem::path& root) {
+    return find_missing_disk(*run.get_context().disks, calls, root) != nullptr;
+  };
+  RootCallback skip_failed_root;
   if (task.skips_unusable_roots()) {
-    record_forbidden = [&](const std::filesystem::path& directory) { roots.forbidden_directories.insert(directory); };
-    record_skip = [&](const std::filesystem::path& root) {
-      const MutexLock lock(mutex);
-      roots.skipped.insert(root);
+    skip_failed_root = [&](const std::filesystem::path& root) {
+      if (!has_failed_disk(root)) throw;
     };
-    record_walk_error = [&](const std::filesystem::path& root) { roots.record_current_error(root); };
   }
   const std::size_t thread_count = kThreadsPerDisk * run.get_context().disks->get_disk_count();
   const auto serialize_match = [&](int glob_index, const GlobMatch& match,
@@ -269,16 +158,11 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
       *entry.add_listed_files() = describe_match(run, match, layout, exports);
       add_content_fingerprint(run, *entry.mutable_listed_files(0)->mutable_file(), stop);
     } catch (const Error& error) {
-      // The producer may delete a file at any time, so only a check after the error tells it from a malformed one.
-      if (!record_skip) throw;
-      const bool is_readable = is_readable_file(calls, match.path);
-      if (is_readable && dynamic_cast<const IoError*>(&error) == nullptr) throw;
-      std::optional<pb::ListedFile> listed = describe_unreadable_file(calls, match.path);
-      record_skip(*match.root);
-      if (!listed) return std::string();
-      if (is_readable) add_content_fingerprint(run, *listed->mutable_file(), stop);
-      entry.Clear();
-      *entry.add_listed_files() = *listed;
+      if (!task.skips_unusable_roots()) throw;
+      if (dynamic_cast<const IoError*>(&error) != nullptr && has_failed_disk(*match.root)) return std::string();
+      // The files of a copy may be deleted at any time.
+      if (calls.run(match.path, [path = match.path] { return io::is_present(path); })) throw;
+      return std::string();
     }
     entry.mutable_listed_files(0)->set_glob_index(glob_index);
     std::string bytes = entry.SerializeAsString();
@@ -295,7 +179,7 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   for (int index = 0; index < task.globs_size(); ++index) {
     const std::vector<GlobMatch> matches =
         match_glob(task.globs(index), calls, *result.mutable_skipped(), stop, reserve_memory, task.path_prefixes(),
-                   record_walk_error, record_entry, record_forbidden);
+                   skip_failed_root, record_entry);
     // Each thread takes consecutive matches, which lie on one disk.
     std::vector<std::string> parts(std::min(matches.size(), thread_count));
     const auto list_part = [&](std::size_t part, const std::stop_token& thread_stop) {
@@ -310,7 +194,7 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     run_in_parallel(parts.size(), parts.size(), list_part, stop);
     for (std::string& part : parts) *result.mutable_serialized_listing() += std::string(std::move(part));
   }
-  add_root_states(run, calls, std::move(roots), result);
+  add_root_failures(run, calls, entered_roots, result);
   run.add_result(result);
 }
 

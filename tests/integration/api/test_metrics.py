@@ -34,7 +34,7 @@ def test_metrics_report_a_deadline_at_risk_a_lost_worker_and_a_degraded_dataset(
     cluster.kill("worker", 1)
     wait_until(lambda: api.get_metrics()['pipesort_worker_up{worker="worker-1"}'] == 0, "the worker is down")
     cluster.run("sort", "input", "output", "--replicas", 1, "--job-id", "late", "--deadline", "1s", "--detach")
-    risk_series = 'pipesort_job_deadline_at_risk{job_id="late",kind="sort"}'
+    risk_series = 'pipesort_job_deadline_at_risk{job_id="late",kind="sort",owner="administrator"}'
     wait_until(lambda: api.get_metrics()[risk_series] == 1, "the deadline is at risk")
     metrics = api.get_metrics()
     assert metrics['pipesort_dataset_unhealthy{dataset="input",health="degraded"}'] == 1

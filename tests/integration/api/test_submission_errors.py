@@ -12,6 +12,7 @@ from harness.program import COMMAND_TIMEOUT_SECONDS, EXIT_REFUSED
 from harness.waiting import wait_until
 
 READY_RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+TICKET_RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\nConnection: close\r\n\r\n{}"
 
 
 @pytest.mark.parametrize("record_size, input_options, options", [
@@ -49,7 +50,7 @@ def test_missing_permission_after_a_lost_response_exits_with_3(start_cluster):
 
 class RevokedTokenHandler(BaseHTTPRequestHandler):
     def do_GET(self):
-        self.wfile.write(READY_RESPONSE)
+        self.wfile.write(TICKET_RESPONSE if self.path.startswith("/v1/ticket") else READY_RESPONSE)
 
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))

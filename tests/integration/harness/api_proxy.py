@@ -1,6 +1,7 @@
 """An HTTP proxy between one client and a coordinator, in which a test acts between requests, or drops responses."""
 
 import http.client
+import re
 import tempfile
 import threading
 from contextlib import closing, contextmanager
@@ -8,15 +9,17 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from harness.api import REQUEST_TIMEOUT_SECONDS
 
+FORWARDED_HEADERS = ("Authorization", "Pipesort-Ticket")
+
 
 @contextmanager
-def run_api_proxy(cluster, handle_request):
+def run_api_proxy(cluster, handle_request, coordinator_index=0):
     """Yields the path of a client.toml that leads to the proxy.
 
     handle_request(method, path, forward_request) returns the result of forward_request(), or None to close the
-    connection without a response.
+    connection without a response. It does not see the requests for tickets.
     """
-    address = cluster.get_process("coordinator", 0)["address"]
+    address = cluster.get_process("coordinator", coordinator_index)["address"]
 
     class Handler(BaseHTTPRequestHandler):
         def serve_request(self):
@@ -24,11 +27,16 @@ def run_api_proxy(cluster, handle_request):
 
             def forward_request():
                 with closing(http.client.HTTPConnection(address, timeout=REQUEST_TIMEOUT_SECONDS)) as connection:
-                    connection.request(self.command, self.path, body, {"Authorization": self.headers["Authorization"]})
+                    headers = {name: self.headers[name] for name in FORWARDED_HEADERS if name in self.headers}
+                    connection.request(self.command, self.path, body, headers)
                     response = connection.getresponse()
                     return response.status, response.read()
 
-            if result := handle_request(self.command, self.path, forward_request):
+            if self.path.startswith("/v1/ticket"):
+                result = forward_request()
+            else:
+                result = handle_request(self.command, self.path, forward_request)
+            if result:
                 status, response_body = result
                 self.send_response_only(status)
                 self.send_header("Content-Length", len(response_body))
@@ -43,7 +51,8 @@ def run_api_proxy(cluster, handle_request):
     ):
         # Leaving the context then waits for the running handlers.
         server.daemon_threads = False
-        config.write(cluster.client_config.read_text().replace(address, f"127.0.0.1:{server.server_port}"))
+        setting = f'coordinators = ["127.0.0.1:{server.server_port}"]'
+        config.write(re.sub(r"^coordinators = .*", setting, cluster.client_config.read_text(), flags=re.MULTILINE))
         config.flush()
         threading.Thread(target=server.serve_forever, kwargs={"poll_interval": 0.02}).start()
         try:

@@ -21,7 +21,7 @@ def test_repeated_put_notices_corrected_records(cluster, tmp_path):
     arguments = ["put", "raw", path, "--job-id", "payments"]
     path.write_bytes(ORIGINAL)
     for _ in range(2):
-        assert cluster.run_json(*arguments, "--retry-failed")["job_id"] == "payments"
+        assert cluster.run_json(*arguments, "--retry-failed")["attempt"] == 1
     path.write_bytes(CORRECTED)
     cluster.run(*arguments, expected_exit_code=EXIT_REFUSED)
     cluster.run(*arguments, "--retry-failed")

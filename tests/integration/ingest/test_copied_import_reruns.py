@@ -10,9 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from harness.exports import count_started_tasks, restart_with_permission_checks, wait_for_tasks
+from harness.exports import restart_with_permission_checks
 from harness.mounts import mount_bindfs, requires_fuse
-from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED, EXIT_UNAVAILABLE
+from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
 from harness.waiting import wait_until
 
@@ -53,7 +53,7 @@ def test_rerun_with_a_count_succeeds_at_each_point_of_a_cleanup(cluster, options
     command = import_night(cluster, *options)
     for path in paths:
         path.unlink()
-        assert cluster.run_json(*command, *options)["job_id"] == command[-1]
+        assert cluster.run_json(*command, *options)["is_unchanged"]
         assert_same_records(cluster.get_bytes("raw"), expected_records)
 
 
@@ -65,7 +65,7 @@ def test_count_excuses_only_deleted_files(cluster, deleted_count, fault):
     command = import_night(cluster, "--expect-files", 6)
     for path in paths[:deleted_count]:
         path.unlink()
-    assert cluster.run_json(*command, "--expect-files", 6)["job_id"] == command[-1]
+    assert cluster.run_json(*command, "--expect-files", 6)["is_unchanged"]
     if fault == "changed-file":
         paths[-1].write_bytes(make_records(100, seed=99))
     elif fault == "new-file":
@@ -74,7 +74,6 @@ def test_count_excuses_only_deleted_files(cluster, deleted_count, fault):
     expected_count = 7 if fault == "other-count" else 6
     file_count = 7 if fault == "new-file" else 6 - deleted_count
     stderr = cluster.run(*command, "--expect-files", expected_count, expected_exit_code=EXIT_INVALID_INPUT).stderr
-    assert f"job {command[-1]}.2 failed" in stderr
     assert f"matches file_count={file_count} files, but expected_file_count={expected_count}" in stderr
     assert_same_records(cluster.get_bytes("raw"), expected_records)
 
@@ -87,7 +86,7 @@ def test_partly_deleted_input_without_a_count_is_reported_until_all_of_it_is_del
         path.unlink()
         assert "are gone" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
     paths[-1].unlink()
-    assert cluster.run_json(*command)["job_id"] == command[-1]
+    assert cluster.run_json(*command)["is_unchanged"]
     assert_same_records(cluster.get_bytes("raw"), expected_records)
 
 
@@ -113,18 +112,29 @@ def test_one_corrected_file_does_not_replace_the_copy_of_deleted_files(cluster):
     assert_same_records(cluster.get_bytes("raw"), read_files(paths))
 
 
-def test_files_of_a_dead_or_replaced_machine_do_not_count_as_withdrawn(start_cluster):
+def test_files_of_a_dead_machine_do_not_count_as_withdrawn(start_cluster):
     cluster = start_cluster(nodes=5, disks=1, failure_timeout="2s")
     deliver_files(cluster, "night")
     command = import_night(cluster)
+    cluster.kill("worker", 1)
+    status = cluster.run_json(*command)
+    assert status["is_unchanged"]
+    assert "[worker-1]" in next(event for event in status["events"] if event["kind"] == "input_not_checked")["message"]
+
+
+@pytest.mark.parametrize("options, exit_code", [(["--expect-files", 6], 0), ([], EXIT_REFUSED)], ids=["count", "none"])
+def test_files_of_a_replaced_machine_count_as_deleted(start_cluster, options, exit_code):
+    cluster = start_cluster(nodes=5, disks=1, failure_timeout="2s")
+    expected_records = read_files(deliver_files(cluster, "night"))
+    command = import_night(cluster, *options)
     cluster.kill_workers_and_wait(1)
-    assert cluster.run_json(*command)["job_id"] == command[-1]
     [disk] = cluster.list_disks(1)
     for name in ("data", "import/night"):
         shutil.rmtree(disk / name)
     (disk / "pipesort-disk").unlink()
     cluster.start()
-    assert cluster.run_json(*command)["job_id"] == command[-1]
+    cluster.run(*command, *options, expected_exit_code=exit_code)
+    assert_same_records(cluster.get_bytes("raw"), expected_records)
 
 
 def add_import_root(cluster, node_index, root):
@@ -132,15 +142,29 @@ def add_import_root(cluster, node_index, root):
     cluster.restart("worker", node_index)
 
 
-def test_missing_import_root_neither_fails_a_rerun_nor_hides_a_correction(start_cluster, tmp_path):
+def test_rerun_does_not_confirm_a_missing_import_root(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3, disks=1)
     (tmp_path / "root/night").mkdir(parents=True)
     (tmp_path / "root/night/part-6").write_bytes(make_records(10))
     add_import_root(cluster, 0, tmp_path / "root")
-    paths = deliver_files(cluster, "night")
+    deliver_files(cluster, "night")
     command = import_night(cluster)
-    shutil.rmtree(tmp_path / "root")
-    assert cluster.run_json(*command)["job_id"] == command[-1]
+    (tmp_path / "root").rename(tmp_path / "moved")
+    assert str(tmp_path / "root") in cluster.run(*command, expected_exit_code=EXIT_INVALID_INPUT).stderr
+    (tmp_path / "moved").rename(tmp_path / "root")
+    assert cluster.run_json(*command)["is_unchanged"]
+
+
+def test_import_root_on_a_lost_disk_neither_fails_a_rerun_nor_hides_a_correction(start_cluster):
+    cluster = start_cluster(nodes=3, disks=2)
+    paths = deliver_files(cluster, "night")
+    cluster.write_import_file(0, 1, "night/part-6", make_records(10))
+    command = import_night(cluster)
+    disk = cluster.list_disks(0)[1]
+    disk.rename(disk.with_name("unmounted"))
+    wait_until(lambda: cluster.list_nodes()["worker-0"]["disks"][1]["failure"], "the disk has failed")
+    status = cluster.run_json(*command)
+    assert status["is_unchanged"] and "input_not_checked" in status["counters"]
     paths[0].write_bytes(make_records(10))
     command.remove("--retry-failed")
     assert "changed on worker worker-0" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
@@ -153,27 +177,27 @@ def test_correction_is_noticed_on_a_worker_with_a_failed_disk(start_cluster):
     (cluster.list_disks(0)[1] / "pipesort-disk").unlink()
     cluster.restart("worker", 0)
     assert cluster.list_nodes()["worker-0"]["disks"][1]["failure"]
-    assert cluster.run_json(*command)["job_id"] == command[-1]
+    assert cluster.run_json(*command)["is_unchanged"]
     paths[0].write_bytes(make_records(10))
     command.remove("--retry-failed")
     assert "changed on worker worker-0" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
 
 
 @requires_fuse
-def test_hung_import_root_neither_fails_a_rerun_nor_hides_a_correction(start_cluster, tmp_path):
+def test_hung_import_root_does_not_hide_a_correction(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3, disks=1)
-    (tmp_path / "backing").mkdir()
+    (tmp_path / "backing/night").mkdir(parents=True)
     with mount_bindfs(tmp_path / "backing", tmp_path / "root") as daemon:
         cluster.configure("worker", 0, io_timeout="8s")
         add_import_root(cluster, 0, tmp_path / "root")
-        paths = deliver_files(cluster, "night")
+        deliver_files(cluster, "night")
         command = import_night(cluster)
-        paths[0].with_name("part-6").write_bytes(make_records(10))
+        (tmp_path / "backing/night/part-6").write_bytes(make_records(10))
         daemon.send_signal(signal.SIGSTOP)
-        command.remove("--retry-failed")
-        assert "changed on worker worker-0" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
-        paths[0].with_name("part-6").unlink()
-        cluster.run(*command)
+        assert str(tmp_path / "root") in cluster.run(*command, expected_exit_code=EXIT_INVALID_INPUT).stderr
+        daemon.send_signal(signal.SIGCONT)
+        wait_until(lambda: cluster.run(*command, expected_exit_code=None).exit_code == 0, "the root works again")
+    assert cluster.list_datasets()["raw"]["record_count"] == 610
 
 
 def test_mirrored_file_is_gone_only_with_its_last_copy(cluster):
@@ -181,7 +205,7 @@ def test_mirrored_file_is_gone_only_with_its_last_copy(cluster):
     other_path = cluster.write_import_file(0, 0, "night/part-1", make_records(20))
     command = import_night(cluster, "--mirrored")
     copies.pop().unlink()
-    assert cluster.run_json(*command, "--mirrored")["job_id"] == command[-1]
+    assert cluster.run_json(*command, "--mirrored")["is_unchanged"]
     other_path.write_bytes(make_records(30))
     assert cluster.run_json(*command, "--mirrored")["record_count"] == 40
     for path in copies:
@@ -189,19 +213,21 @@ def test_mirrored_file_is_gone_only_with_its_last_copy(cluster):
     assert "1 of the file_count=2" in cluster.run(*command, "--mirrored", expected_exit_code=EXIT_REFUSED).stderr
 
 
-@pytest.mark.parametrize("options", [["--parity"], []], ids=["copied", "in-place"])
-def test_old_files_of_a_returned_worker_do_not_outdate_an_import_with_a_count(start_cluster, options):
+@pytest.mark.parametrize(
+    "options, exit_code", [(["--parity"], EXIT_REFUSED), ([], EXIT_INVALID_INPUT)], ids=["copied", "in-place"]
+)
+def test_old_files_of_a_returned_worker_are_reported_until_they_are_deleted(start_cluster, options, exit_code):
     cluster = start_cluster(nodes=4, disks=1, failure_timeout="2s")
     old_path = cluster.write_import_file(3, 0, "night/part-5", make_records(10))
     cluster.kill_workers_and_wait(3)
     cluster.run("nodes", "drain", "worker-3")
     deliver_files(cluster, "night")
-    command = ["import", "raw", "--glob", "night/part-*", "--expect-files", 6, "--job-id", "import", *options]
-    cluster.run(*command)
+    command = ["import", "raw", "--glob", "night/part-*", "--expect-files", 6, "--job-id", "import", "--retry-failed"]
+    cluster.run(*command, *options)
     cluster.start()
-    cluster.run(*command)
-    old_path.write_bytes(make_records(20))
-    assert "changed on worker worker-3" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+    cluster.run(*command, *options, expected_exit_code=exit_code)
+    old_path.unlink()
+    assert cluster.run_json(*command, *options)["is_unchanged"]
 
 
 def test_old_files_of_a_returned_worker_do_not_replace_the_copy(start_cluster):
@@ -230,13 +256,12 @@ def test_reruns_during_the_deletion_of_the_files_keep_the_copy(cluster):
             paths.pop().unlink()
             # Spreads the deletions over the rerun.
             time.sleep(0.001)
-        assert rerun.wait(expected_exit_code=None).exit_code in (0, EXIT_REFUSED), rerun.stderr
-    assert cluster.run_json(*command)["job_id"] == command[-1]
+        assert rerun.wait(expected_exit_code=None).exit_code in (0, EXIT_INVALID_INPUT, EXIT_REFUSED), rerun.stderr
+    assert cluster.run_json(*command)["is_unchanged"]
     assert_same_records(cluster.get_bytes("raw"), expected_records)
 
 
-@pytest.mark.xfail(strict=False, reason="the listing of many files waits for the memory that the sort holds")
-def test_import_of_many_files_is_confirmed_while_a_sort_runs(start_cluster):
+def test_rerun_of_many_files_outlasts_a_sort_that_holds_the_memory(start_cluster):
     cluster = start_cluster(nodes=3, disks=1, memory="96MiB", threads=1, disk_bandwidth="2GB/s", seek_time="0ms")
     records = make_records(150)
     for index in range(20_000):
@@ -245,26 +270,24 @@ def test_import_of_many_files_is_confirmed_while_a_sort_runs(start_cluster):
     cluster.throttle_workers("1MB/s")
     cluster.run("sort", "raw", "sorted", "--job-id", "sort", "--detach")
     cluster.wait_for_status("sort", lambda status: status["phase"] == "exchange", "the exchange has begun")
-    set_retry_timeout(cluster, "10s")
-    cluster.run(*command)
+    cluster.run(*command, "--detach")
+    cluster.wait_for_status(command[-1], lambda status: "main_pool_needed" in status["counters"], "the rerun waits")
+    cluster.run("cancel", "sort")
+    cluster.throttle_workers("2GB/s")
+    assert cluster.run_json("wait", command[-1])["is_unchanged"]
 
 
-def set_retry_timeout(cluster, timeout):
-    cluster.client_config.write_text(f'retry_timeout = "{timeout}"\n' + cluster.client_config.read_text())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pending check counts against retry_timeout")
-def test_rerun_waits_for_a_check_that_outlasts_the_retry_timeout(start_cluster):
+def test_rerun_waits_for_a_listing_that_outlasts_the_retry_timeout(start_cluster):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="120s")
     deliver_files(cluster, "night")
     command = import_night(cluster)
-    log_path = Path(cluster.get_process("coordinator", 0)["log"])
     cluster.pause("worker", 0)
     try:
-        # It expires within the leader's first wait for the check.
-        set_retry_timeout(cluster, "5s")
+        cluster.client_config.write_text('retry_timeout = "1s"\n' + cluster.client_config.read_text())
         rerun = cluster.spawn(*command)
-        wait_until(lambda: "have not confirmed" in log_path.read_text(), "the leader has answered the first request")
+        cluster.wait_for_status(
+            command[-1], lambda status: status["attempt"] == 2 and status["elapsed_seconds"] > 3, "the rerun has waited"
+        )
     finally:
         cluster.resume("worker", 0)
     rerun.wait()
@@ -278,7 +301,6 @@ def test_rerun_does_not_confirm_a_root_whose_listing_has_failed(start_cluster, f
     pid = cluster.get_process("worker", 0)["pid"]
     limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
     new_path = paths[0].with_name("part-new")
-    config = cluster.client_config.read_text()
     try:
         if fault == "link-cycle":
             new_path.symlink_to(new_path.name)
@@ -289,10 +311,8 @@ def test_rerun_does_not_confirm_a_root_whose_listing_has_failed(start_cluster, f
             else:
                 # ENAMETOOLONG stands for any error of one directory on an intact volume.
                 subprocess.run(["mkdir", "-p", Path(new_path.name, *["d" * 250] * 20)], cwd=new_path.parent, check=True)
-            set_retry_timeout(cluster, "1s")
-            cluster.run(*command, expected_exit_code=EXIT_UNAVAILABLE)
+            assert "worker-0" in cluster.run(*command, expected_exit_code=EXIT_INVALID_INPUT).stderr
     finally:
-        cluster.client_config.write_text(config)
         resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
         subprocess.run(["rm", "-rf", new_path], check=True)
     paths[0].write_bytes(make_records(10))
@@ -319,10 +339,9 @@ def test_correction_is_noticed_on_a_worker_that_restarts_during_the_rerun(start_
     paths = deliver_files(cluster, "night")
     command = import_night(cluster)
     paths[0].write_bytes(make_records(10))
-    task_count = count_started_tasks(cluster, 1, command[-1])
     cluster.pause("worker", 0)
     rerun = cluster.spawn(*command)
-    wait_for_tasks(cluster, 1, command[-1], task_count)
+    cluster.wait_for_status(command[-1], lambda status: status["phase"] == "check", "the rerun lists the files")
     cluster.kill("worker", 0)
     cluster.start()
     rerun.wait()

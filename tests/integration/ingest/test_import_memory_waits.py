@@ -1,14 +1,12 @@
-"""A repeated import whose listing waits for the memory of a sort must not affect the other users of its root."""
+"""A repeated import that waits for the memory of a sort does not affect the other users of its root."""
 
 import signal
-import time
 from contextlib import contextmanager
-
-import pytest
 
 from harness.exports import restart_with_roots
 from harness.mounts import mount_bindfs, requires_fuse
 from harness.records import make_records
+from harness.waiting import wait_until
 
 IMPORT_COMMAND = ["import", "raw", "--glob", "night", "--parity", "--replace", "--retry-failed", "--job-id", "import",
                   "--record-format", "binary"]
@@ -35,6 +33,10 @@ def import_input_files(cluster):
     cluster.run("import", "small", "--glob", "small", "--record-format", "binary")
 
 
+def is_rerun_waiting(status):
+    return status["attempt"] > 1 and "main_pool_needed" in status["counters"]
+
+
 @contextmanager
 def run_imports_during_sort(cluster, rerun_count):
     """Yields the Invocations of `rerun_count` imports that wait for a throttled sort of the dataset `other`."""
@@ -43,10 +45,8 @@ def run_imports_during_sort(cluster, rerun_count):
     try:
         cluster.run("sort", "other", "sorted", "--replicas", 1, "--job-id", "sort", "--detach")
         cluster.wait_for_status("sort", lambda status: status["phase"] == "exchange", "the exchange has begun")
-        # No interface shows the sort's reservation or a listing's wait, so the expected failures are not strict.
-        time.sleep(1)
         reruns.extend(cluster.spawn(*IMPORT_COMMAND) for _ in range(rerun_count))
-        time.sleep(8)
+        cluster.wait_for_status("import", is_rerun_waiting, "the import waits")
         yield reruns
     finally:
         for rerun in reruns:
@@ -56,7 +56,6 @@ def run_imports_during_sort(cluster, rerun_count):
 
 
 @requires_fuse
-@pytest.mark.xfail(strict=False, reason="a root counts as hung until its listing's wait for memory ends")
 def test_root_that_recovers_during_a_memory_wait_is_usable(start_cluster, tmp_path):
     cluster = start_low_memory_cluster(start_cluster)
     backing_directory, root = cluster.directory / "backing", tmp_path / "root"
@@ -74,26 +73,22 @@ def test_root_that_recovers_during_a_memory_wait_is_usable(start_cluster, tmp_pa
                 cluster.run("get", "small", "-", expected_exit_code=None, timeout_seconds=20)
             finally:
                 daemon.send_signal(signal.SIGCONT)
-            time.sleep(3)
-            reader = cluster.run("get", "small", "-", expected_exit_code=None, timeout_seconds=10)
+            wait_until(lambda: cluster.run("get", "small", "-", expected_exit_code=None).stdout, "the root is usable")
             cluster.run("cancel", "sort")
             cluster.throttle_workers("2GB/s")
-            rerun.wait(expected_exit_code=None, timeout_seconds=20)
-        is_stale = rerun.exit_code == 0 and CORRECTED_RECORD not in cluster.get_bytes("raw")
-        assert (reader.exit_code, is_stale) == (0, False), reader.stderr
+            rerun.wait()
+        assert CORRECTED_RECORD in cluster.get_bytes("raw")
 
 
-@pytest.mark.xfail(strict=False, reason="each listing that waits for memory holds a thread of its root")
 def test_imports_that_wait_for_memory_delay_no_read_of_their_root(start_cluster):
     cluster = start_low_memory_cluster(start_cluster)
     write_input_files(cluster.list_disks(0)[0] / "import")
     import_input_files(cluster)
     cluster.run("generate", "other", "--records", 3_000_000, "--replicas", 1)
     with run_imports_during_sort(cluster, ROOT_CALL_THREAD_COUNT):
-        assert cluster.run("get", "small", "-", timeout_seconds=5).stdout == b"s" * 100
+        assert cluster.run("get", "small", "-").stdout == b"s" * 100
 
 
-@pytest.mark.xfail(strict=False, reason="the sort needs a thread of the root, and the listings need its memory")
 def test_imports_that_wait_for_memory_fail_no_sort_of_their_root(start_cluster):
     cluster = start_low_memory_cluster(start_cluster)
     cluster.configure("worker", 0, io_timeout="5s")
@@ -108,4 +103,4 @@ def test_imports_that_wait_for_memory_fail_no_sort_of_their_root(start_cluster):
     cluster.run("import", "other", "--glob", "other", "--record-format", "binary")
     with run_imports_during_sort(cluster, ROOT_CALL_THREAD_COUNT):
         cluster.throttle_workers("2GB/s")
-        cluster.run("wait", "sort", timeout_seconds=30)
+        cluster.run("wait", "sort")

@@ -189,17 +189,17 @@ def test_repeated_copies_avoid_a_disk_that_has_filled_up_without_a_failed_write(
 def test_repeated_import_ignores_a_full_cleanup_and_lost_workers_but_not_corrections(cluster):
     records = make_records(9000)
     paths = [cluster.write_import_file(0, 0, f"part-{index}", records) for index in range(2)]
-    job_id = cluster.run_json(*IMPORT)["job_id"]
+    cluster.run(*IMPORT)
     paths[0].unlink()
     cluster.kill_workers_and_wait(2)
     assert "are gone" in cluster.run(*IMPORT, expected_exit_code=EXIT_REFUSED).stderr
     paths[1].unlink()
-    assert cluster.run_json(*IMPORT)["job_id"] == job_id
+    assert cluster.run_json(*IMPORT)["is_unchanged"]
     cluster.run("sort", "input", "output")
     assert_same_records(cluster.get_bytes("output"), sort_records(2 * records))
 
     cluster.start()
     for path in paths:
         path.write_bytes(records[:500])
-    assert cluster.run_json(*IMPORT)["job_id"] != job_id
+    assert not cluster.run_json(*IMPORT)["is_unchanged"]
     assert cluster.get_bytes("input") == read_files(paths)

@@ -1,68 +1,71 @@
-"""A request that its client has given up takes no effect after that client's exit."""
+"""A request that its client has given up does not undo a later command."""
 
-import ctypes
-import socket
-import struct
-from pathlib import Path
+import time
 
 import pytest
 from harness.api_proxy import run_api_proxy
 from harness.program import EXIT_UNAVAILABLE, run_pipesort
 
-SO_ATTACH_FILTER = 26
-# Classic BPF, which sees a segment from its TCP header on: load the flags, and drop the segment if it has PSH.
-DROP_DATA_PROGRAM = [(0x30, 0, 0, 13), (0x45, 0, 1, 0x08), (0x06, 0, 0, 0), (0x06, 0, 0, 0xFFFF)]
+TICKET_LIFETIME_SECONDS = 10
+UNAVAILABLE_RESPONSE = (503, b"{}")
 
 
-class DelayedRequestAppliedError(Exception):
-    pass
-
-
-def drop_incoming_data(listener):
-    """Its connections are established, but acknowledge no request."""
-    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *entry) for entry in DROP_DATA_PROGRAM))
-    listener.setsockopt(
-        socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", len(DROP_DATA_PROGRAM), ctypes.addressof(program))
-    )
-
-
-def count_unacknowledged_bytes(host, port):
-    """Sums the send queues of all connections to that address."""
-    address = f"{int.from_bytes(socket.inet_aton(host), 'little'):08X}:{port:04X}"
-    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
-    return sum(int(row[4].split(":")[0], 16) for row in rows if row[2] == address)
-
-
-def test_kernel_does_not_retransmit_a_request_after_its_timeout(start_cluster):
-    cluster = start_cluster(nodes=1, disks=1)
-    address = cluster.get_process("coordinator", 0)["address"]
-    host = address.split(":")[0]
-    with socket.create_server((host, 0)) as listener:
-        drop_incoming_data(listener)
-        port = listener.getsockname()[1]
-        config_path = cluster.directory / "lossy-client.toml"
-        config_path.write_text(cluster.client_config.read_text().replace(address, f"{host}:{port}"))
-        result = run_pipesort("nodes", "drain", "worker-0", client_config=config_path,
-                              expected_exit_code=EXIT_UNAVAILABLE)
-        assert "no response" in result.stderr
-        assert count_unacknowledged_bytes(host, port) == 0
-
-
-@pytest.mark.xfail(strict=True, raises=DelayedRequestAppliedError, reason="the leader cannot tell a request's age")
-def test_request_that_a_proxy_delays_does_not_undo_a_later_command(start_cluster):
-    cluster = start_cluster(nodes=1, disks=1)
+def run_with_delayed_first_request(cluster, *arguments, coordinator_index=0):
+    """The command succeeds with its retry. Returns a function that delivers its first request."""
     delayed_requests = []
 
     def delay_first_change(method, path, forward_request):
         if method == "GET" or delayed_requests:
             return forward_request()
         delayed_requests.append(forward_request)
-        return 503, b"{}"
+        return UNAVAILABLE_RESPONSE
 
-    with run_api_proxy(cluster, delay_first_change) as client_config:
-        run_pipesort("nodes", "drain", "worker-0", client_config=client_config)
+    with run_api_proxy(cluster, delay_first_change, coordinator_index) as client_config:
+        run_pipesort(*arguments, client_config=client_config)
+    return delayed_requests[0]
+
+
+def assert_expired(forward_request):
+    status, body = forward_request()
+    assert status == 503 and b"has expired" in body
+
+
+@pytest.mark.parametrize("coordinator_index", range(2))
+def test_delayed_drain_does_not_undo_a_later_undrain(start_cluster, coordinator_index):
+    """One of the two coordinators is a standby, which forwards the request."""
+    cluster = start_cluster(nodes=1, disks=1, coordinators=2)
+    drain = run_with_delayed_first_request(cluster, "nodes", "drain", "worker-0", coordinator_index=coordinator_index)
     cluster.run("nodes", "undrain", "worker-0")
-    [forward_delayed_request] = delayed_requests
-    forward_delayed_request()
-    if (state := cluster.list_nodes()["worker-0"]["state"]) != "up":
-        raise DelayedRequestAppliedError(state)
+    assert_expired(drain)
+    assert cluster.list_nodes()["worker-0"]["state"] == "up"
+
+
+def test_delayed_cancellation_does_not_cancel_a_later_attempt(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.set_disk_fault(0, 0, "hang")
+    command = ["generate", "data", "--records", 1, "--job-id", "night", "--retry-failed", "--detach"]
+    cluster.run(*command)
+    cancel = run_with_delayed_first_request(cluster, "cancel", "night")
+    cluster.run(*command)
+    assert_expired(cancel)
+    cluster.set_disk_fault(0, 0, "none")
+    assert cluster.run_json("wait", "night")["attempt"] == 2
+
+
+def test_last_request_of_a_client_that_has_given_up_expires(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    cluster.client_config.write_text('retry_timeout = "1s"\n' + cluster.client_config.read_text())
+    delayed_requests = []
+
+    def delay_all_changes(method, path, forward_request):
+        if method == "GET":
+            return forward_request()
+        delayed_requests.append(forward_request)
+        return UNAVAILABLE_RESPONSE
+
+    with run_api_proxy(cluster, delay_all_changes) as client_config:
+        run_pipesort("nodes", "drain", "worker-0", client_config=client_config, expected_exit_code=EXIT_UNAVAILABLE)
+    time.sleep(TICKET_LIFETIME_SECONDS)
+    for forward_request in delayed_requests:
+        assert_expired(forward_request)
+    assert cluster.list_nodes()["worker-0"]["state"] == "up"

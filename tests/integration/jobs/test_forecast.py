@@ -90,7 +90,8 @@ def test_job_without_input_has_no_slack_and_fails_with_advice(start_cluster):
     cluster.run("sort", "input", "output", "--replicas", 1, "--job-id", "nightly", "--deadline", "1h", "--detach")
     cluster.wait_for_status("nightly", lambda status: status["phase"] == "waiting_for_input", "it waits")
     assert re.search(rb"at least .* left, DEADLINE AT RISK", cluster.run("status", "nightly").stdout)
-    assert Api(cluster).get_metrics()['pipesort_job_remaining_is_lower_bound{job_id="nightly",kind="sort"}'] == 1
+    series = 'pipesort_job_remaining_is_lower_bound{job_id="nightly",kind="sort",owner="administrator"}'
+    assert Api(cluster).get_metrics()[series] == 1
 
     cluster.kill("coordinator", 0)
     configure_coordinator(cluster, input_wait_timeout="1s")

@@ -1,11 +1,12 @@
-"""A job is recognized by the ID that was requested for it, however that is spelled, and by its arguments."""
+"""A job is identified by its client and its ID, however that is spelled. Its attempts share that ID."""
 
 import pytest
 
+from harness.api_proxy import run_api_proxy
 from harness.busy_queue import end_blocking_job, start_blocking_job, start_idle_cluster
 from harness.clients import NamedClient
 from harness.exports import list_export_directories, read_export
-from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
+from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED, run_pipesort
 from harness.puts import start_stream_put
 from harness.records import assert_same_records, make_records, sort_records
 
@@ -13,8 +14,8 @@ BASE, FEED = make_records(500), make_records(200, seed=1)
 MERGE = ["sort", "history", "feed", "history", "--replace"]
 
 
-def start_cluster_with_short_history(start_cluster, max_finished_job_count=1):
-    cluster = start_cluster(nodes=2, disks=1)
+def start_cluster_with_short_history(start_cluster, max_finished_job_count=1, node_count=2):
+    cluster = start_cluster(nodes=node_count, disks=1)
     cluster.configure("coordinator", 0, max_finished_job_count=max_finished_job_count)
     cluster.restart("coordinator", 0)
     return cluster
@@ -90,12 +91,13 @@ def test_new_leader_forgets_jobs_in_the_order_of_their_end(start_cluster):
 
 def test_attempts_and_jobs_with_dotted_ids_coexist(cluster):
     def run_generate(name, job_id):
-        return cluster.run_json("generate", name, "--records", 1, "--job-id", job_id, "--retry-failed")["job_id"]
+        status = cluster.run_json("generate", name, "--records", 1, "--job-id", job_id, "--retry-failed")
+        return status["job_id"], status["attempt"]
 
-    assert [run_generate("month", "ledger"), run_generate("day-2", "ledger.2")] == ["ledger", "ledger.2"]
+    assert [run_generate("month", "ledger"), run_generate("day-2", "ledger.2")] == [("ledger", 1), ("ledger.2", 1)]
     cluster.run("rm", "month")
     for _ in range(2):
-        assert [run_generate("month", "ledger"), run_generate("day-3", "ledger.3")] == ["ledger.3", "ledger.3.2"]
+        assert [run_generate("month", "ledger"), run_generate("day-2", "ledger.2")] == [("ledger", 2), ("ledger.2", 1)]
 
 
 @pytest.mark.parametrize("other_records", [FEED, make_records(500, seed=2)], ids=["other-size", "same-size"])
@@ -112,18 +114,51 @@ def test_retry_of_a_put_needs_the_same_files(cluster, tmp_path, other_records):
     assert_same_records(cluster.get_bytes("table"), other_records)
 
 
-def test_job_id_of_another_client_does_not_refuse_the_nightly_job(cluster):
+@pytest.mark.parametrize("options", [[], ["--retry-failed"]], ids=["plain", "retry"])
+def test_job_id_of_another_client_does_not_refuse_the_nightly_job(start_cluster, options):
+    cluster = start_cluster(nodes=2, disks=1)
     other_team = NamedClient(cluster, "writer", "fraud", "--write-prefix", "fraud-")
     scheduler = NamedClient(cluster, "writer", "scheduler")
     cluster.put_bytes("history", BASE)
     cluster.put_bytes("feed", FEED)
-    for job_id in ("night", "night.2", "night.4294967295"):
-        other_team.run("sort", "feed", f"fraud-{job_id}", "--job-id", job_id, "--retry-failed")
+    options = ["--job-id", "night", "--json", *options]
+    other_team.run("sort", "feed", "fraud-night", *options)
     for client in (scheduler, scheduler, cluster):
-        assert client.run(*MERGE, "--job-id", "night", "--retry-failed", "--json").parse_json()["job_id"] == "night.3"
+        status = client.run(*MERGE, *options).parse_json()
+        assert (status["owner"], status["job_id"], status["attempt"]) == ("scheduler", "night", 1)
     assert_same_records(cluster.get_bytes("history"), sort_records(BASE + FEED))
-    repetition = other_team.run("sort", "feed", "fraud-night", "--job-id", "night", "--retry-failed", "--json")
-    assert repetition.parse_json()["job_id"] == "night"
+    assert other_team.run("sort", "feed", "fraud-night", *options).parse_json()["owner"] == "fraud"
+
+
+def test_commands_find_the_job_of_their_own_client(start_cluster):
+    cluster = start_idle_cluster(start_cluster)
+    cluster.put_bytes("feed", FEED)
+    first, second = (NamedClient(cluster, "writer", name) for name in ("first", "second"))
+    start_blocking_job(cluster)
+    for client, output in ((first, "first"), (second, "second")):
+        client.run("sort", "feed", output, "--job-id", "night", "--detach")
+    assert "second~night" in cluster.run("cancel", "night", expected_exit_code=EXIT_INVALID_INPUT).stderr
+    second.run("cancel", "first~night", expected_exit_code=EXIT_REFUSED)
+    second.run("cancel", "night")
+    end_blocking_job(cluster)
+    first.run("wait", "night")
+    cluster.run("wait", "second~night", expected_exit_code=EXIT_CANCELLED)
+
+
+def test_client_gets_the_outcome_of_its_own_attempt(cluster):
+    command = ["sort", "raw", "sorted", "--job-id", "overtaken", "--retry-failed"]
+    upload = start_stream_put(cluster, "raw", "slow-upload", "--record-format", "binary")
+
+    def retry_before_the_first_poll(method, path, forward_request):
+        if method == "GET" and path.startswith("/v1/jobs/"):
+            cluster.run("cancel", "overtaken")
+            cluster.run(*command, "--detach")
+        return forward_request()
+
+    with run_api_proxy(cluster, retry_before_the_first_poll) as client_config:
+        run_pipesort(*command, client_config=client_config, expected_exit_code=EXIT_CANCELLED)
+    upload.wait(stdin_bytes=FEED)
+    assert cluster.run_json("wait", "overtaken")["attempt"] == 2
 
 
 def test_repeated_sort_is_outdated_by_an_input_that_was_replaced_before_its_removal(cluster):
@@ -144,8 +179,7 @@ def test_retry_keeps_the_export_of_another_client_with_the_same_job_id(cluster):
     assert_same_records(read_export(list_export_directories(cluster)), BASE)
 
 
-@pytest.mark.parametrize("job_ids", [["merge.2", "merge"], ["merge", "merge.2"]], ids=["attempt-first", "job-first"])
-def test_retry_under_the_id_of_an_attempt_merges_once(start_cluster, job_ids):
+def test_retry_after_cancelled_attempts_merges_once(start_cluster):
     cluster = start_idle_cluster(start_cluster)
     cluster.put_bytes("history", BASE)
     cluster.put_bytes("feed", FEED)
@@ -153,83 +187,24 @@ def test_retry_under_the_id_of_an_attempt_merges_once(start_cluster, job_ids):
     for _ in range(2):
         cluster.run("cancel", cluster.run_json(*MERGE, "--retry-failed", "--job-id", "merge", "--detach")["job_id"])
     end_blocking_job(cluster)
-    for job_id in job_ids:
-        assert cluster.run_json(*MERGE, "--retry-failed", "--job-id", job_id)["job_id"] == "merge.3"
+    for options in (["--retry-failed"], ["--retry-failed"], []):
+        assert cluster.run_json(*MERGE, "--job-id", "merge", *options)["attempt"] == 3
     assert_same_records(cluster.get_bytes("history"), sort_records(BASE + FEED))
 
 
-@pytest.mark.xfail(strict=True, reason="only --retry-failed lets a job run under another ID than the requested one")
-def test_job_id_of_another_client_does_not_refuse_a_job_without_retries(cluster):
-    options = ["--records", 1, "--job-id", "taken"]
-    NamedClient(cluster, "writer", "other-team").run("generate", "theirs", *options)
-    cluster.run("generate", "ours", *options)
-
-
-def test_forgotten_merge_is_refused_under_the_id_of_its_attempt(start_cluster):
+def test_forgotten_merge_is_refused_for_every_client(start_cluster):
     cluster = start_cluster_with_short_history(start_cluster)
     cluster.put_bytes("history", BASE)
-    for name in ("feed", "other"):
-        cluster.put_bytes(name, FEED)
+    cluster.put_bytes("feed", FEED)
     client = start_stream_put(cluster, "unused", "merge")
     cluster.run("cancel", "merge")
     client.wait(None)
-    assert cluster.run_json(*MERGE, "--job-id", "merge", "--retry-failed")["job_id"] == "merge.2"
+    command = [*MERGE, "--job-id", "merge", "--retry-failed"]
+    assert cluster.run_json(*command)["attempt"] == 2
     run_unrelated_job(cluster)
-    assert "already contains" in cluster.run(*MERGE, "--job-id", "merge.2", expected_exit_code=EXIT_REFUSED).stderr
-    cluster.run("sort", "history", "other", "history", "--replace", "--job-id", "merge.2")
-
-
-def succeed_as_third_attempt(start_cluster, command, job_id):
-    """Returns a cluster that has forgotten the attempts of `night`. The last was submitted as `job_id`."""
-    cluster = start_cluster_with_short_history(start_cluster, max_finished_job_count=8)
-    cluster.put_bytes("history", BASE)
-    # The upload keeps the first two attempts in the queue.
-    upload = start_stream_put(cluster, "feed", "upload", "--record-format", "binary")
-    for _ in range(2):
-        cluster.run("cancel", cluster.run_json(*command, "--retry-failed", "--job-id", "night", "--detach")["job_id"])
-    upload.process.stdin.write(FEED)
-    upload.wait()
-    for submitted_id in (job_id, "night.2"):
-        assert cluster.run_json(*command, "--retry-failed", "--job-id", submitted_id)["job_id"] == "night.3"
-    for _ in range(8):
-        run_unrelated_job(cluster)
-    cluster.run("status", "night.2", expected_exit_code=EXIT_NOT_FOUND)
-    return cluster
-
-
-@pytest.mark.parametrize("job_id", ["night", "night.2"])
-def test_forgotten_merge_is_refused_under_the_id_of_a_cancelled_attempt(start_cluster, job_id):
-    cluster = succeed_as_third_attempt(start_cluster, MERGE, job_id)
-    result = cluster.run(*MERGE, "--retry-failed", "--job-id", "night.2", expected_exit_code=EXIT_REFUSED)
-    assert "already contains" in result.stderr
+    for client in (cluster, NamedClient(cluster, "writer", "operator")):
+        assert "already contains" in client.run(*command, expected_exit_code=EXIT_REFUSED).stderr
     assert_same_records(cluster.get_bytes("history"), sort_records(BASE + FEED))
-
-
-@pytest.mark.parametrize("has_later_merge", [False, True])
-def test_sort_under_the_id_of_a_cancelled_attempt_replaces_only_its_own_result(start_cluster, has_later_merge):
-    command = ["sort", "feed", "out", "--replace"]
-    cluster = succeed_as_third_attempt(start_cluster, command, "night.2")
-    if has_later_merge:
-        cluster.run("sort", "out", "history", "out", "--replace")
-    exit_code = EXIT_REFUSED if has_later_merge else 0
-    cluster.run(*command, "--retry-failed", "--job-id", "night.2", expected_exit_code=exit_code)
-    assert_same_records(cluster.get_bytes("out"), sort_records(FEED + BASE if has_later_merge else FEED))
-
-
-@pytest.mark.parametrize("has_later_merge", [False, True])
-@pytest.mark.parametrize("rerun_id, last_id", [("night.3", "night"), ("night", "night.3"), ("night.2", "night.3")])
-def test_rerun_under_one_id_of_a_sort_keeps_its_other_id(start_cluster, rerun_id, last_id, has_later_merge):
-    command = ["sort", "feed", "out", "--replace"]
-    cluster = succeed_as_third_attempt(start_cluster, command, "night")
-    cluster.run(*command, "--retry-failed", "--job-id", rerun_id)
-    if has_later_merge:
-        cluster.run("sort", "out", "history", "out", "--replace")
-    for _ in range(8):
-        run_unrelated_job(cluster)
-    cluster.run("status", rerun_id, expected_exit_code=EXIT_NOT_FOUND)
-    exit_code = EXIT_REFUSED if has_later_merge else 0
-    cluster.run(*command, "--retry-failed", "--job-id", last_id, expected_exit_code=exit_code)
-    assert_same_records(cluster.get_bytes("out"), sort_records(FEED + BASE if has_later_merge else FEED))
 
 
 @pytest.mark.parametrize("job_ids", [("daily", "daily.20270109"), ("daily.20270109", "daily")])
@@ -248,13 +223,12 @@ RETRIED_SORT = ["sort", "feed", "out", "--replace", "--retry-failed", "--job-id"
 
 
 def cancel_next_attempt(cluster, job_id):
-    """Replaces `feed` by an upload that keeps the attempt queued. Returns the ID of the attempt."""
+    """Replaces `feed` by an upload that keeps the attempt queued."""
     upload = start_stream_put(cluster, "feed", f"upload-{job_id}", "--record-format", "binary", "--replace")
-    attempt_id = cluster.run_json(*RETRIED_SORT, job_id, "--detach")["job_id"]
-    cluster.run("cancel", attempt_id)
+    cluster.run(*RETRIED_SORT, job_id, "--detach")
+    cluster.run("cancel", job_id)
     upload.process.stdin.write(FEED)
     upload.wait()
-    return attempt_id
 
 
 def forget_jobs(cluster, job_count):
@@ -263,11 +237,11 @@ def forget_jobs(cluster, job_count):
 
 
 def test_unrelated_retried_jobs_of_one_command_are_no_repetitions(start_cluster):
-    """The output of `tuesday` lists the attempts of `monday` through its input."""
+    """The output of `tuesday` lists `monday` through its input."""
     cluster = start_cluster_with_short_history(start_cluster, max_finished_job_count=5)
     cluster.put_bytes("history", BASE)
     cancel_next_attempt(cluster, "monday")
-    assert cluster.run_json(*RETRIED_SORT, "monday")["job_id"] == "monday.2"
+    assert cluster.run_json(*RETRIED_SORT, "monday")["attempt"] == 2
     cancel_next_attempt(cluster, "tuesday")
     cluster.run("sort", "out", "history", "feed", "--replace")
     cluster.run(*RETRIED_SORT, "tuesday")
@@ -277,18 +251,34 @@ def test_unrelated_retried_jobs_of_one_command_are_no_repetitions(start_cluster)
     assert_same_records(cluster.get_bytes("out"), sort_records(FEED + BASE))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no manifest lists an attempt after the last success")
-def test_rerun_under_a_later_cancelled_attempt_keeps_the_requested_id(start_cluster):
+@pytest.mark.parametrize("has_later_merge", [False, True])
+def test_forgotten_sort_with_a_cancelled_attempt_replaces_only_its_own_result(start_cluster, has_later_merge):
     cluster = start_cluster_with_short_history(start_cluster, max_finished_job_count=5)
     cluster.put_bytes("history", BASE)
     cluster.put_bytes("feed", BASE)
     cluster.run(*RETRIED_SORT, "night")
-    attempt_id = cancel_next_attempt(cluster, "night")
+    cancel_next_attempt(cluster, "night")
     forget_jobs(cluster, 5)
-    cluster.run(*RETRIED_SORT, attempt_id)
-    cluster.run("sort", "out", "history", "out", "--replace")
+    cluster.run(*RETRIED_SORT, "night")
+    if has_later_merge:
+        cluster.run("sort", "out", "history", "out", "--replace")
     forget_jobs(cluster, 5)
-    cluster.run(*RETRIED_SORT, "night", expected_exit_code=EXIT_REFUSED)
+    cluster.run(*RETRIED_SORT, "night", expected_exit_code=EXIT_REFUSED if has_later_merge else 0)
+    assert_same_records(cluster.get_bytes("out"), sort_records(FEED + BASE if has_later_merge else FEED))
+
+
+@pytest.mark.parametrize("options", [[], ["--parity"]], ids=["in-place", "copied"])
+def test_forgotten_import_keeps_its_dataset_until_its_files_change(start_cluster, options):
+    cluster = start_cluster_with_short_history(start_cluster, node_count=3)
+    path = cluster.write_import_file(0, 0, "part", BASE)
+    command = ["import", "raw", "--glob", "part", "--job-id", "night", "--retry-failed", *options]
+    cluster.run(*command)
+    run_unrelated_job(cluster)
+    assert cluster.run_json(*command)["is_unchanged"]
+    run_unrelated_job(cluster)
+    path.write_bytes(FEED)
+    cluster.run(*command)
+    assert_same_records(cluster.get_bytes("raw"), FEED)
 
 
 def test_repeated_put_of_a_stream_checks_the_expected_count(cluster):
@@ -307,9 +297,9 @@ def test_job_id_of_the_maximum_size_can_be_retried(start_cluster):
         cluster.run(*command, "--job-id", job_id, stdin_bytes=BASE)
         cluster.run("rm", name)
         cluster.run(*command, "--job-id", job_id, "--retry-failed", stdin_bytes=BASE)
-        cluster.run("wait", f"{job_id}.2")
+        assert cluster.run_json("wait", job_id)["attempt"] == 2
     for options in ([], ["--retry-failed"]):
-        assert cluster.run_json("sort", "data", "out", "--job-id", f"{job_id}.2", *options)["job_id"] == f"{job_id}.2"
+        assert cluster.run_json("sort", "data", "out", "--job-id", job_id, *options)["attempt"] == 2
     assert_same_records(cluster.get_bytes("out"), sort_records(BASE))
     cluster.run("sort", "data", "other", "--job-id", "j" * 201, expected_exit_code=EXIT_INVALID_INPUT)
 

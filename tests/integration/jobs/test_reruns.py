@@ -8,7 +8,7 @@ import pytest
 
 from harness.api import Api
 from harness.exports import list_export_directories, read_export, snapshot_files
-from harness.program import EXIT_FAILED, EXIT_NOT_FOUND, EXIT_REFUSED
+from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 
 RECORDS = make_records(3000)
@@ -22,14 +22,18 @@ class Job:
         self.cluster = cluster
         self.job_id = uuid.uuid4().hex
         self.arguments = [*arguments, "--job-id", self.job_id]
+        self.writing_attempts = set()
 
     def run(self, *arguments, **wait_options):
-        """Returns the number of the attempt that has answered."""
-        job_id = self.cluster.run_json(*self.arguments, *arguments, **wait_options)["job_id"]
-        return int(job_id.removeprefix(self.job_id).lstrip(".") or 1)
+        """Returns which of the job's results has answered, counting from 1."""
+        status = self.cluster.run_json(*self.arguments, *arguments, **wait_options)
+        assert status["job_id"] == self.job_id
+        if not status["is_unchanged"] and "export_unchanged" not in status["counters"]:
+            self.writing_attempts.add(status["attempt"])
+        return sum(attempt <= status["attempt"] for attempt in self.writing_attempts)
 
-    def assert_current(self, attempt_number=1):
-        assert self.run("--retry-failed") == attempt_number
+    def assert_current(self, result_number=1):
+        assert self.run("--retry-failed") == result_number
 
     def assert_outdated(self, expected_text, **wait_options):
         """Also runs the job again."""
@@ -93,13 +97,56 @@ def test_corrected_files_are_imported_again(cluster, mode_arguments, change):
     assert_same_records(cluster.get_bytes("input"), b"".join(path.read_bytes() for path in paths))
 
 
-def test_rerun_may_have_corrected_arguments(cluster):
+def test_repeated_import_may_change_only_its_expected_counts(cluster):
     cluster.write_import_file(0, 0, "part-0", RECORDS)
     job = start_job(cluster, "import", "input", "--glob", "part-*")
-    other_arguments = ["--retry-failed", "--expect-files", 2]
-    assert "other arguments" in cluster.run(*job.arguments, *other_arguments, expected_exit_code=EXIT_REFUSED).stderr
+    other_count = ["--retry-failed", "--expect-files", 2]
+    cluster.run(*job.arguments, *other_count, expected_exit_code=EXIT_INVALID_INPUT)
+    job.assert_current()
     cluster.write_import_file(0, 0, "part-1", RECORDS)
-    assert job.run(*other_arguments) == 2
+    other_size = ["--retry-failed", "--record-size", 50]
+    assert "other arguments" in cluster.run(*job.arguments, *other_size, expected_exit_code=EXIT_REFUSED).stderr
+    assert job.run(*other_count) == 2
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_sort_behind_a_repeated_import_runs_again_only_after_a_correction(start_cluster, is_corrected):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="120s")
+    path = cluster.write_import_file(0, 0, "part", RECORDS)
+    jobs = [
+        start_job(cluster, "import", "input", "--glob", "part", "--parity"),
+        start_job(cluster, "sort", "input", "output"),
+    ]
+    output_id = cluster.list_datasets()["output"]["dataset_id"]
+    if is_corrected:
+        path.write_bytes(CORRECTED_RECORDS)
+    cluster.pause("worker", 0)
+    for job in jobs:
+        assert cluster.run_json(*job.arguments, "--retry-failed", "--detach")["state"] != "succeeded"
+    cluster.resume("worker", 0)
+    status = cluster.run_json("wait", jobs[1].job_id)
+    assert (status["is_unchanged"], status["record_count"]) == (not is_corrected, 3000)
+    assert (cluster.list_datasets()["output"]["dataset_id"] != output_id) == is_corrected
+    assert_same_records(cluster.get_bytes("output"), sort_records(path.read_bytes()))
+    assert cluster.run_json(*jobs[1].arguments)["attempt"] == 2
+
+
+def test_merge_behind_a_repeated_import_adds_its_records_once(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="120s")
+    cluster.put_bytes("history", CORRECTED_RECORDS)
+    path = cluster.write_import_file(0, 0, "part", RECORDS)
+    jobs = [
+        start_job(cluster, "import", "feed", "--glob", "part", "--parity"),
+        start_job(cluster, "sort", "history", "feed", "history", "--replace"),
+    ]
+    for expected_exit_code in (0, EXIT_REFUSED):
+        cluster.pause("worker", 0)
+        for job in jobs:
+            cluster.run(*job.arguments, "--retry-failed", "--detach")
+        cluster.resume("worker", 0)
+        cluster.run("wait", jobs[1].job_id, expected_exit_code=expected_exit_code)
+        assert_same_records(cluster.get_bytes("history"), sort_records(CORRECTED_RECORDS + RECORDS))
+        path.write_bytes(RECORDS[:100])
 
 
 @pytest.mark.parametrize("source", ["file", "stream"])
@@ -154,12 +201,12 @@ def test_damaged_export_is_written_again(cluster, damage):
     path = next(path for directory in list_export_directories(cluster) for path in directory.glob("part-*"))
     if damage == "all_directories":
         for directory in list_export_directories(cluster):
-            shutil.rmtree(directory)
+            shutil.rmtree(directory.resolve())
     elif damage == "one_file":
         path.unlink()
     else:
         os.truncate(path, 100)
-    job.assert_outdated("exported records")
+    assert job.run("--retry-failed") == 2
     assert_same_records(read_export(list_export_directories(cluster)), RECORDS)
 
 
@@ -200,5 +247,7 @@ def test_api_checks_a_repeated_request(cluster):
 
     assert [submit_job().parse_json()["state"] for _ in range(2)] == ["succeeded"] * 2
     path.write_bytes(CORRECTED_RECORDS)
-    assert submit_job().status == 409
-    assert submit_job(retry_failed=True).parse_json()["job_id"] == request["job_id"] + ".2"
+    assert submit_job().parse_json()["error"]["code"] == EXIT_REFUSED
+    status = submit_job(retry_failed=True).parse_json()
+    assert (status["job_id"], status["attempt"], status["state"]) == (request["job_id"], 4, "succeeded")
+    assert_same_records(cluster.get_bytes("input"), CORRECTED_RECORDS)

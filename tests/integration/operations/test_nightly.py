@@ -34,15 +34,19 @@ class Scheduler:
         """Returns the script's process. The sort continues after unblock_sort()."""
         self.cluster.throttle(0, 0, "20kB/s")
         process = self.script.start(night)
-        wait_until(lambda: self.list_job_states(night).get("sort") == "running", "the sort runs")
+        wait_until(lambda: self.list_job_states(night).get("sort") == ["running"], "the sort runs")
         return process
 
     def unblock_sort(self):
         self.cluster.throttle(0, 0, "1GB/s")
 
     def list_job_states(self, night):
-        jobs = self.cluster.run_json("jobs")["jobs"]
-        return {job["job_id"].replace(f"-{night}", ""): job["state"] for job in jobs if night in job["job_id"]}
+        """Returns by step the states of its attempts, oldest first, without those that have kept a result."""
+        states = {}
+        for job in sorted(self.cluster.run_json("jobs")["jobs"], key=lambda job: job["attempt"]):
+            if job["job_id"] == f"{job['kind']}-{night}" and not job["is_unchanged"]:
+                states.setdefault(job["kind"], []).append(job["state"])
+        return states
 
     def finish_night(self, night, unsuccessful_jobs=None):
         """Runs the script, and checks the export and that no step has run more often than it had to."""
@@ -50,9 +54,9 @@ class Scheduler:
         paths = sorted(self.cluster.directory.glob(f"*/*/export/{night}/part-*"), key=lambda path: path.name)
         expected = sort_records(b"".join(self.make_part(night, index) for index in range(WORKER_COUNT)))
         assert_same_records(b"".join(path.read_bytes() for path in paths), expected)
-        expected_states = dict.fromkeys(["import", "sort", "export"], "succeeded")
+        expected_states = dict.fromkeys(["import", "sort", "export"], ["succeeded"])
         for step, state in (unsuccessful_jobs or {}).items():
-            expected_states |= {step: state, f"{step}.2": "succeeded"}
+            expected_states[step] = [state, "succeeded"]
         assert self.list_job_states(night) == expected_states
 
 
@@ -149,7 +153,7 @@ def test_machine_that_dies_after_the_import_costs_neither_the_sort_nor_a_rerun_n
         path.unlink()
     assert process.wait(SCRIPT_TIMEOUT_SECONDS) == 0
     assert script.start(night).wait(SCRIPT_TIMEOUT_SECONDS) == 0
-    job_ids = {job["job_id"] for job in cluster.run_json("jobs")["jobs"] if night in job["job_id"]}
-    assert job_ids == {f"import-{night}", f"sort-{night}"}
+    assert cluster.run_json("status", f"import-{night}")["is_unchanged"]
+    assert cluster.run_json("status", f"sort-{night}")["attempt"] == 1
     with mount_cluster(cluster, tmp_path / "mount") as directory:
         assert_same_records(read_partitions(directory / f"sorted-{night}"), sort_records(b"".join(parts)))

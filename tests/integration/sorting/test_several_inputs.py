@@ -35,7 +35,7 @@ def test_repeated_job_adds_an_input_to_its_output_once(cluster):
     cluster.put_bytes("tonight", SECOND)
     command = ["sort", "history", "tonight", "history", "--replace", "--job-id", "append"]
     for options in ([], [], ["--retry-failed"]):
-        assert cluster.run_json(*command, *options)["job_id"] == "append"
+        assert cluster.run_json(*command, *options)["attempt"] == 1
     assert_same_records(cluster.get_bytes("history"), sort_records(FIRST + SECOND))
     cluster.put_bytes("tonight", THIRD, "--replace")
     assert "input tonight has been replaced" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr

@@ -10,6 +10,7 @@
 #include "temporary_directory.h"
 #include "util/error.h"
 #include "util/json.h"
+#include "util/request_ticket.h"
 
 namespace pipesort::client {
 namespace {
@@ -27,6 +28,11 @@ class ScriptedCoordinator {
   explicit ScriptedCoordinator(std::vector<Reply> replies) : replies_(std::move(replies)) {
     const auto handle = [this](const httplib::Request& request, httplib::Response& response) {
       const std::lock_guard lock(mutex_);
+      if (request.path == "/v1/ticket") {
+        replaced_tickets_.push_back(request.get_param_value("replaces"));
+        return response.set_content(fmt::format(R"({{"ticket": "{:016x}"}})", replaced_tickets_.size()),
+                                    "application/json");
+      }
       const Reply& reply = replies_[std::min(requests_.size(), replies_.size() - 1)];
       if (request.path != "/readyz") requests_.push_back(request);
       response.status = reply.status;
@@ -46,10 +52,16 @@ class ScriptedCoordinator {
     return requests_;
   }
 
+  std::vector<std::string> get_replaced_tickets() {
+    const std::lock_guard lock(mutex_);
+    return replaced_tickets_;
+  }
+
  private:
   const std::vector<Reply> replies_;
   std::mutex mutex_;
   std::vector<httplib::Request> requests_;
+  std::vector<std::string> replaced_tickets_;
   net::Address address_{.host = "127.0.0.1"};
   httplib::Server server_;
   std::jthread thread_;
@@ -85,6 +97,18 @@ TEST_F(ApiClientTest, RetriedSubmissionKeepsItsGeneratedJobId) {
   ASSERT_EQ(requests.size(), 2);
   EXPECT_THAT(parse_json<pb::JobRequest>(requests[0].body).job_id(), testing::StartsWith("repair-"));
   EXPECT_EQ(requests[0].body, requests[1].body);
+}
+
+TEST_F(ApiClientTest, RetryOfAChangeReplacesTheTicketOfThePreviousTry) {
+  ScriptedCoordinator coordinator({kNotLeader, {200, "{}"}});
+  ApiClient api(make_config({coordinator.get_address()}));
+  api.drain_node("a");
+  api.list_nodes();
+  EXPECT_THAT(coordinator.get_replaced_tickets(), testing::ElementsAre("", "0000000000000001"));
+  std::vector<std::string> tickets;
+  for (const httplib::Request& request : coordinator.get_requests())
+    tickets.push_back(request.get_header_value(kTicketHeader));
+  EXPECT_THAT(tickets, testing::ElementsAre("0000000000000001", "0000000000000002", ""));
 }
 
 TEST_F(ApiClientTest, WaitContinuesThroughAFailover) {

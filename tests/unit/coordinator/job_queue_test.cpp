@@ -201,9 +201,9 @@ TEST_F(JobQueueTest, RetryFindsTheLatestAttemptAfterTheFirstIsForgotten) {
   pb::JobRequest request = make_sort_request("nightly", "input", "output");
   request.set_retry_failed(true);
   for (int count = 0; count < 6; ++count) get_leader().cancel_job(get_leader().submit_job(request).job_id());
-  ASSERT_THROW(get_leader().get_job_status("nightly"), NotFoundError);
-  EXPECT_EQ(cluster_.run_job(request).job_id(), "nightly.7");
-  EXPECT_EQ(get_leader().submit_job(request).job_id(), "nightly.7");
+  ASSERT_THROW(get_leader().get_job_status("~nightly~1"), NotFoundError);
+  EXPECT_EQ(cluster_.run_job(request).attempt(), 7);
+  EXPECT_EQ(get_leader().submit_job(request).attempt(), 7);
 }
 
 TEST_F(JobQueueTest, RequestThatIsSentAgainGetsItsOwnJob) {
@@ -212,9 +212,9 @@ TEST_F(JobQueueTest, RequestThatIsSentAgainGetsItsOwnJob) {
   request.set_submission_id(1);
   cluster_.run_job(request);
   get_leader().remove_dataset("output");
-  EXPECT_EQ(get_leader().submit_job(request).job_id(), "nightly");
+  EXPECT_EQ(get_leader().submit_job(request).attempt(), 1);
   request.set_submission_id(2);
-  EXPECT_EQ(get_leader().submit_job(request).job_id(), "nightly.2");
+  EXPECT_EQ(get_leader().submit_job(request).attempt(), 2);
 }
 
 TEST_F(JobQueueTest, CatalogStopsGrowing) {

@@ -8,23 +8,18 @@
 namespace pipesort::coordinator::simulation {
 namespace {
 
-pb::Manifest make_manifest_of_release_041(const std::string& job_id,
-                                          const std::vector<std::string>& contained_job_ids) {
-  pb::Manifest manifest;
-  manifest.mutable_header()->set_job_id(job_id);
-  manifest.mutable_contained_job_ids()->Assign(contained_job_ids.begin(), contained_job_ids.end());
-  return manifest;
-}
-
 TEST(StoredAttemptTest, DatasetOfRelease041IsReplacedOnlyIfAnAttemptHasWrittenIt) {
   pb::JobRecord retry;
-  retry.set_base_job_id("night");
-  EXPECT_TRUE(is_replaced_by_retry(make_manifest_of_release_041("night", {}), retry));
-  EXPECT_TRUE(is_replaced_by_retry(make_manifest_of_release_041("night.2", {"night"}), retry));
-  EXPECT_FALSE(is_replaced_by_retry(make_manifest_of_release_041("night.2", {"night", "night.2"}), retry));
-  EXPECT_FALSE(is_replaced_by_retry(make_manifest_of_release_041("night.2", {}), retry));
-  retry.set_succeeded_attempt_id("night.2");
-  EXPECT_TRUE(is_replaced_by_retry(make_manifest_of_release_041("night.2", {}), retry));
+  retry.mutable_status()->set_job_id("night");
+  retry.mutable_status()->mutable_request()->set_retry_failed(true);
+  pb::DatasetHeader header;
+  header.set_dataset_id(1);
+  header.set_job_id("night");
+  EXPECT_TRUE(is_own_output(header, retry));
+  header.set_job_id("night.2");
+  EXPECT_FALSE(is_own_output(header, retry));
+  retry.set_succeeded_dataset_id(1);
+  EXPECT_TRUE(is_own_output(header, retry));
 }
 
 using StoredJobTest = ClusterTest;
@@ -49,20 +44,47 @@ TEST_F(StoredJobTest, UnfinishedPutOfRelease041ReplacesAnEarlierDataset) {
   EXPECT_EQ(cluster_.wait_for_job("load").state(), pb::JobStatus::succeeded);
 }
 
-class MergeOfRelease041Test : public ClusterTest {
+class StoredMergeTest : public ClusterTest {
  protected:
-  MergeOfRelease041Test() {
+  StoredMergeTest() {
     generate_input(/*replica_count=*/1);
     cluster_.run_job(make_generate_request("feed", /*record_count=*/4, /*replica_count=*/1));
   }
 
-  pb::JobStatus run_merge(const std::string& job_id) {
+  static pb::JobRequest make_merge_request(const std::string& job_id) {
     pb::JobRequest request = make_sort_request(job_id, "input", "input");
     request.mutable_sort()->clear_input();
     request.mutable_sort()->add_inputs("input");
     request.mutable_sort()->add_inputs("feed");
     request.mutable_sort()->set_replace(true);
-    return cluster_.run_job(request);
+    return request;
+  }
+
+  pb::JobStatus run_merge(const std::string& job_id) { return cluster_.run_job(make_merge_request(job_id)); }
+
+  void start_leader() {
+    cluster_.run_until("a leader is elected", [this] { return cluster_.has_leader(); });
+  }
+
+  // Makes the next leader find what release 0.5.0 stores if the job "merge.2" is an attempt of "merge".
+  void store_record_as_release_050() {
+    cluster_.stop_leader(0);
+    auto& entry = *cluster_.store.entries.find(make_catalog_key(kJobPrefix, "merge.2"));
+    auto record = parse_catalog_entry<pb::JobRecord>(entry);
+    record.clear_key();
+    record.set_base_job_id("merge");
+    record.mutable_status()->clear_attempt();
+    record.mutable_status()->mutable_request()->set_retry_failed(true);
+    entry.second = record.SerializeAsString();
+    start_leader();
+  }
+
+  void store_manifest_and_forget_job(const pb::Manifest& manifest) {
+    cluster_.stop_leader(0);
+    cluster_.store.entries.at(make_catalog_key(kDatasetPrefix, manifest.header().dataset_id())) =
+        pack_manifest(manifest).SerializeAsString();
+    cluster_.store.forget_job("merge.2");
+    start_leader();
   }
 
   // Makes the next leader find what release 0.4.1 stores if "merge.2" is an attempt of "merge", and has been forgotten.
@@ -70,15 +92,11 @@ class MergeOfRelease041Test : public ClusterTest {
     pb::Manifest manifest = get_leader().get_manifest("input");
     manifest.mutable_header()->clear_requested_job_id();
     std::ranges::replace(*manifest.mutable_contained_job_ids(), std::string("merge.2"), std::string("merge"));
-    cluster_.stop_leader(0);
-    cluster_.store.entries.at(make_catalog_key(kDatasetPrefix, manifest.header().dataset_id())) =
-        pack_manifest(manifest).SerializeAsString();
-    cluster_.store.forget_job("merge.2");
-    cluster_.run_until("a leader is elected", [this] { return cluster_.has_leader(); });
+    store_manifest_and_forget_job(manifest);
   }
 };
 
-TEST_F(MergeOfRelease041Test, LatestIsRefusedUnderTheIdOfItsAttempt) {
+TEST_F(StoredMergeTest, LatestOfRelease041IsRefusedUnderTheIdOfItsAttempt) {
   ASSERT_EQ(run_merge("merge.2").state(), pb::JobStatus::succeeded);
   store_as_release_041();
   EXPECT_THROW(run_merge("merge.2"), RefusedError);
@@ -87,12 +105,46 @@ TEST_F(MergeOfRelease041Test, LatestIsRefusedUnderTheIdOfItsAttempt) {
 }
 
 // An expected failure: nothing that release 0.4.1 has stored shows the ID.
-TEST_F(MergeOfRelease041Test, EarlierOneIsRefusedUnderTheIdOfItsAttempt) {
+TEST_F(StoredMergeTest, EarlierOneOfRelease041IsRefusedUnderTheIdOfItsAttempt) {
   ASSERT_EQ(run_merge("merge.2").state(), pb::JobStatus::succeeded);
   ASSERT_EQ(run_merge("later").state(), pb::JobStatus::succeeded);
   store_as_release_041();
   const auto repeat_merge = [this] { EXPECT_THROW(run_merge("merge.2"), RefusedError); };
   EXPECT_NONFATAL_FAILURE(repeat_merge(), "it throws nothing");
+}
+
+TEST_F(StoredMergeTest, RememberedAttemptOfRelease050AnswersBothOfItsIds) {
+  ASSERT_EQ(run_merge("merge.2").state(), pb::JobStatus::succeeded);
+  const std::uint64_t dataset_id = get_leader().get_manifest("input").header().dataset_id();
+  store_record_as_release_050();
+  for (const char* job_id : {"merge", "merge.2"}) {
+    for (const pb::JobStatus& status : {run_merge(job_id), get_leader().get_job_status(job_id)}) {
+      EXPECT_EQ(std::tuple(status.job_id(), status.attempt(), status.state()),
+                std::tuple("merge", 2, pb::JobStatus::succeeded));
+    }
+  }
+  EXPECT_EQ(get_leader().get_manifest("input").header().dataset_id(), dataset_id);
+}
+
+TEST_F(StoredMergeTest, ForgottenAttemptOfRelease050IsRefusedUnderBothOfItsIds) {
+  ASSERT_EQ(run_merge("merge.2").state(), pb::JobStatus::succeeded);
+  pb::Manifest manifest = get_leader().get_manifest("input");
+  manifest.mutable_header()->set_requested_job_id("merge");
+  manifest.set_contained_job_ids(0, "merge");
+  manifest.add_contained_job_ids(fmt::format("merge.2/{:016x}", manifest.header().command_fingerprint()));
+  store_manifest_and_forget_job(manifest);
+  ASSERT_EQ(run_merge("later").state(), pb::JobStatus::succeeded);
+  EXPECT_THROW(run_merge("merge"), RefusedError);
+  EXPECT_THROW(run_merge("merge.2"), RefusedError);
+}
+
+TEST_F(StoredMergeTest, UnfinishedAttemptOfRelease050IsContainedUnderBothOfItsIds) {
+  get_leader().submit_job(make_merge_request("merge.2"));
+  store_record_as_release_050();
+  ASSERT_EQ(cluster_.wait_for_job("merge").state(), pb::JobStatus::succeeded);
+  store_manifest_and_forget_job(get_leader().get_manifest("input"));
+  EXPECT_THROW(run_merge("merge"), RefusedError);
+  EXPECT_THROW(run_merge("merge.2"), RefusedError);
 }
 
 class QueuedMergeTest : public ClusterTest {

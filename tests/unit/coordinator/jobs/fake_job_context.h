@@ -25,7 +25,7 @@ inline std::unique_ptr<Job> create_job(const pb::JobRequest& request, FakeJobCon
 
 // A JobContext whose workers, named w0, w1 and so on, carry out generate, copy and confirm tasks on a set of file IDs,
 // and answer other tasks with `answer_task`.
-class FakeJobContext final : public RepairJobContext {
+class FakeJobContext final : public ImportJobContext, public RepairJobContext {
  public:
   static constexpr std::size_t kDiskCount = 4;
   using ReplicaId = std::pair<std::string, std::uint64_t>;
@@ -86,10 +86,7 @@ class FakeJobContext final : public RepairJobContext {
 
   const std::string& get_job_id() const override { return job_id_; }
   const std::string& get_requested_job_id() const override { return job_id_; }
-  std::vector<std::string> list_later_export_job_ids() const override { return {}; }
-  std::set<std::string> list_later_removed_directories() const override { return {}; }
   bool try_wait_for_input() override { return false; }
-  std::string get_succeeded_attempt_id() const override { return ""; }
   const CoordinatorOptions& get_options() const override { return options_; }
   double get_seconds() const override { return seconds; }
   std::uint64_t generate_id() override { return ++last_id_; }
@@ -100,12 +97,15 @@ class FakeJobContext final : public RepairJobContext {
   ManifestPointer find_replaced_dataset() const override { return replaced_dataset; }
   std::vector<ManifestPointer> list_all_datasets() const override { return {get_input("data")}; }
   std::set<std::uint64_t> list_changing_export_ids() const override { return {}; }
-  std::set<std::uint64_t> list_removed_part_ids() const override { return {}; }
   const google::protobuf::RepeatedPtrField<std::string>& get_path_prefixes() const override {
     return pb::ListTask::default_instance().path_prefixes();
   }
   std::map<std::string, std::uint64_t> get_listed_file_counts() const override { return {}; }
   void commit_listed_file_counts(const std::map<std::string, std::uint64_t>& /*file_counts*/) override {}
+  ManifestPointer find_own_output() const override { return nullptr; }
+  bool may_keep_output() const override { return false; }
+  void keep_result() override { ADD_FAILURE() << "the job has no earlier result"; }
+  void record_outdated_result(const std::string& reason) override { ADD_FAILURE() << reason; }
   std::vector<ManifestPointer> pin_all_datasets() override { return {get_input("data")}; }
   ManifestPointer pin_only_dataset(const pb::DatasetHeader& /*header*/) override { return get_input("data"); }
   bool is_repair_required(std::uint64_t /*dataset_id*/) const override { return true; }

@@ -66,7 +66,7 @@ void CheckedStore::commit(const catalog::CatalogEntries& puts, const std::vector
 }
 
 void CheckedStore::apply_job(const pb::JobRecord& record) {
-  pb::JobRecord& stored = jobs_[record.status().job_id()];
+  pb::JobRecord& stored = jobs_[record.key()];
   require(!is_terminal_state(stored.status().state()), "a finished job has changed");
   stored = record;
 }
@@ -75,7 +75,10 @@ void CheckedStore::apply_manifest(const pb::Manifest& manifest) {
   const std::uint64_t dataset_id = manifest.header().dataset_id();
   const Records content = world_.read_dataset(manifest);
   if (world_.dataset_contents.emplace(dataset_id, content).second) {
-    const pb::JobRecord& job = jobs_.at(manifest.header().job_id());
+    const auto is_writer = [&](const auto& entry) { return entry.second.output_dataset_id() == dataset_id; };
+    const auto writer = std::ranges::find_if(jobs_, is_writer);
+    require(writer != jobs_.end(), "P3: a manifest appeared without a job");
+    const pb::JobRecord& job = writer->second;
     require(job.status().state() == pb::JobStatus::succeeded, "P3: a manifest appeared before its job succeeded");
     check_content(manifest, job);
     check_new_replicas(manifest);
