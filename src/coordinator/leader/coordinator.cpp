@@ -309,14 +309,16 @@ pb::JobList Coordinator::list_jobs() const {
   return list;
 }
 
-pb::Prediction Coordinator::predict_sort(const pb::SortRequest& request) const {
+pb::Prediction Coordinator::predict_sort(const pb::SortRequest& submitted) const {
   const ClusterState& cluster = state_->cluster;
   if (cluster.membership.is_awaiting_workers()) throw UnavailableError("the new leader is waiting for the workers");
   if (cluster.network.is_pending(/*has_job=*/!state_->queue.get_jobs().empty()) && cluster.network.lacks_most_rates()) {
     throw UnavailableError("the workers are measuring their links");
   }
   pb::JobRequest job_request;
-  *job_request.mutable_sort() = request;
+  *job_request.mutable_sort() = submitted;
+  job_request = state_->queue.expand_patterns(job_request);
+  const pb::SortRequest& request = job_request.sort();
   state_->queue.check_names(job_request);
   const auto get_manifest = [&](const std::string& name) { return cluster.datasets.get_by_name(name)->get_manifest(); };
   const WorkerMap& workers = cluster.membership.get_workers();

@@ -7,6 +7,7 @@
 #include "coordinator/leader/outdated_result.h"
 #include "coordinator/tasks/needed_workers.h"
 #include "util/name.h"
+#include "util/name_pattern.h"
 #include "util/random_id.h"
 
 namespace pipesort::coordinator {
@@ -85,6 +86,11 @@ NameWriters JobQueue::list_writers() const {
   return writers;
 }
 
+pb::JobRequest JobQueue::expand_patterns(pb::JobRequest request) const {
+  if (!has_input_pattern(request)) return request;
+  return expand_input_patterns(std::move(request), list_writers().list_names(cluster_.datasets));
+}
+
 void JobQueue::check_names(const pb::JobRequest& request) const {
   pb::JobRecord record;
   *record.mutable_status()->mutable_request() = request;
@@ -132,7 +138,14 @@ bool JobQueue::is_success_current(const pb::JobRecord& succeeded, const pb::JobR
     check_arguments(succeeded, request);
   next_attempt.set_succeeded_attempt_id(succeeded.key());
   next_attempt.set_succeeded_dataset_id(succeeded.output_dataset_id());
-  if (const std::optional<std::string> reason = find_outdated_reason(cluster_, succeeded, request)) {
+  const NameWriters writers = list_writers();
+  std::optional<std::string> reason = find_outdated_reason(cluster_, succeeded, request);
+  if (!reason && has_input_pattern(request) && is_same_command(succeeded, request)) {
+    const std::string name =
+        find_added_input(request, succeeded.status().request(), writers.list_names(cluster_.datasets));
+    if (!name.empty()) reason = fmt::format("dataset {} now matches its input", name);
+  }
+  if (reason) {
     require_repeatable_job(succeeded.status().request(), request, *reason);
     cluster_.term.record_event(succeeded.key(), "job_outdated", *reason);
     return false;
@@ -140,15 +153,12 @@ bool JobQueue::is_success_current(const pb::JobRecord& succeeded, const pb::JobR
   check_arguments_except_counts(succeeded, request);
   next_attempt.set_may_keep_result(is_same_command(succeeded, request));
   // Only an attempt can inspect files, or wait to see whether an unfinished job replaces an input.
-  const JobDescriptor descriptor = describe_job(request);
-  const NameWriters writers = list_writers();
-  const auto is_pending = [&](const std::string& name) {
-    return writers.find_required_job(name, descriptor.names) != nullptr;
-  };
+  const RequestNames names = get_request_names(succeeded.status().request());
+  const auto is_pending = [&](const std::string& name) { return writers.find_required_job(name, names) != nullptr; };
   // A result outlives the removal of its input, without which no attempt can run.
   const auto is_removed = [&](const std::string& name) { return !cluster_.datasets.has_name(name); };
-  return std::ranges::none_of(descriptor.names.inputs, is_pending) &&
-         (!descriptor.checks_own_files || std::ranges::any_of(descriptor.names.inputs, is_removed));
+  return std::ranges::none_of(names.inputs, is_pending) &&
+         (!describe_job(request).checks_own_files || std::ranges::any_of(names.inputs, is_removed));
 }
 
 const pb::JobRecord* JobQueue::find_answering_attempt(const JobAttempts& attempts, const pb::JobRequest& request,
@@ -201,7 +211,7 @@ std::string JobQueue::submit_job(pb::JobRequest request, const std::string& clie
   status.set_attempt(attempts.empty() ? 1 : attempts.back()->status().attempt() + 1);
   status.set_kind(kind);
   status.set_submitted_by(client_name);
-  *status.mutable_request() = std::move(request);
+  *status.mutable_request() = expand_patterns(std::move(request));
   // Logs have the key, which is simply the job ID for most jobs.
   const bool has_plain_key = status.attempt() == 1 && find_record(status.job_id()) == nullptr;
   std::string key = has_plain_key ? status.job_id() : format_job_reference(status);

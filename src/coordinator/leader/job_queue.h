@@ -27,6 +27,9 @@ class JobQueue {
   JobAttempts list_attempts(const std::string& job_id) const;
   // Throws what submit_job() would throw for the names in `request`.
   void check_names(const pb::JobRequest& request) const;
+  // Replaces the patterns among the inputs by the datasets and the outputs of unfinished jobs that match now. The
+  // arguments that identify a job keep the patterns.
+  pb::JobRequest expand_patterns(pb::JobRequest request) const;
 
   // Whether a repair without a scrub is unfinished. Otherwise even a full queue accepts one.
   bool has_repair() const;

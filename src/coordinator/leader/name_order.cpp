@@ -69,6 +69,13 @@ bool NameWriters::may_change_record_size(const std::string& name) const {
                       [](const auto& entry) { return is_in_place_merge(entry.second->status().request()); });
 }
 
+std::vector<std::string> NameWriters::list_names(const DatasetRegistry& datasets) const {
+  std::vector<std::string> names;
+  for (const DatasetPin& dataset : datasets.list_named()) names.push_back(dataset->get_header().name());
+  for (const auto& [name, record] : records_) names.push_back(name);
+  return names;
+}
+
 bool has_open_stream(const pb::JobRecord& record) {
   const pb::JobRequest& request = record.status().request();
   return request.has_put() && request.put().expected_bytes() == 0 && !record.has_put_commit();

@@ -28,6 +28,8 @@ class NameWriters {
   const pb::JobRecord* find_required_job(const std::string& name, const RequestNames& names) const;
   // Returns false if all writers of `name` update it in place.
   bool may_change_record_size(const std::string& name) const;
+  // Returns the names that a pattern can match: those of `datasets`, and those that the jobs write.
+  std::vector<std::string> list_names(const DatasetRegistry& datasets) const;
 
  private:
   std::multimap<std::string, const pb::JobRecord*> records_;
