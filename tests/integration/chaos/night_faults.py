@@ -11,6 +11,7 @@ import time
 from contextlib import contextmanager
 
 from harness.api import Api, wait_for_leader
+from harness.exports import delete_export_directory
 from harness.nightly_script import SCRIPT_TIMEOUT_SECONDS
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.waiting import wait_until
@@ -178,7 +179,7 @@ def remove_results(night):
             continue
         directories = night.list_export_directories()
         for directory in night.random.sample(directories, night.random.randint(1, len(directories))):
-            shutil.rmtree(directory)
+            delete_export_directory(directory)
     night.start_script()
     yield
 

@@ -134,7 +134,8 @@ class Night:
         )
 
     def delete_files(self):
-        for directory in [*self.list_export_directories(), *(path.parent for path in self.parts)]:
+        self.cluster.run("unexport", self.name)
+        for directory in {path.parent for path in self.parts}:
             shutil.rmtree(directory)
 
 

@@ -176,7 +176,7 @@ def test_export_does_not_undo_a_later_export_through_a_symbolic_link(busy_cluste
     submit_job(busy_cluster, "earlier", "export", "history", "2027/night", "--replace")
     submit_job(busy_cluster, "later", "export", "feed", "current/night", "--replace", "--priority", 5)
     end_blocking_job(busy_cluster)
-    assert_refused(busy_cluster, "earlier", "holds the export of job later")
+    assert_refused(busy_cluster, "earlier", "submitted after this one has changed export directory")
     assert_same_records(read_export(list_export_directories(busy_cluster, "2027/night")), FEED)
 
 
@@ -226,10 +226,16 @@ def test_submission_is_rejected_only_for_what_no_queued_job_can_change(busy_clus
         busy_cluster.run("wait", job_id)
 
 
-def test_unexport_through_a_symbolic_link_waits_for_an_earlier_export(busy_cluster):
-    link_export_directories(busy_cluster)
-    submit_job(busy_cluster, "export", "export", "history", "2027/night")
-    assert busy_cluster.run_json("unexport", "current/night", "--detach")["state"] == "queued"
+def test_export_does_not_undo_a_later_unexport_that_has_overtaken_it(cluster):
+    put_inputs(cluster)
+    link_export_directories(cluster)
+    cluster.run("export", "history", "2027/night")
+    client = start_stream_put(cluster, "feed", "blocking-put", "--replace")
+    submit_job(cluster, "overtaken", "export", "feed", "2027/night", "--replace")
+    cluster.run("unexport", "current/night")
+    client.wait(stdin_bytes=LATER)
+    assert_refused(cluster, "overtaken", "submitted after this one has changed export directory")
+    assert list_export_directories(cluster, "2027/night") == []
 
 
 def test_merge_reads_the_feed_of_a_put_with_an_open_stream(cluster):

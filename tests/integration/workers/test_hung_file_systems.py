@@ -224,7 +224,7 @@ def test_export_leaves_out_a_root_that_freezes_while_it_writes(start_cluster):
         cluster.run("generate", "input", "--records", 600_000)
         cluster.throttle_workers("4MB/s")
         client = cluster.spawn("export", "input", "night")
-        wait_until(lambda: list(root.glob("night/.attempt-*/part-*")), "a file is staged")
+        wait_until(lambda: list(root.glob(".export-*/night/.part-*")), "a file is staged")
         image.freeze()
         cluster.throttle_workers("1GB/s")
         client.wait()
