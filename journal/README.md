@@ -11,6 +11,11 @@ called the accumulator.
 - [main-job-and-design](main-job-and-design.md): The job that pipesort is built for, and the choice of its algorithm.
 - [baseline](baseline.md): The first complete version, and a comparison with Spark.
 
+## Merge groups
+
+- [merge-groups](merge-groups.md): Slices, holders and buckets, which limit what a fault costs.
+- [exchange-choice](exchange-choice.md): When the planner uses merge groups.
+
 ## Rereading and merging
 
 - [rereading](rereading.md): Reading input again instead of spilling it. **Partly removed.** Its parts on stealing chunks and adopting files describe removed mechanisms.

@@ -6,6 +6,7 @@
 
 #include "plan/calibration_noise.h"
 #include "plan/exchange_route.h"
+#include "plan/group_model.h"
 #include "plan/node_model.h"
 #include "plan/range_sizes.h"
 #include "plan/reread_plan.h"
@@ -24,6 +25,13 @@ constexpr double kMarkerSeconds = 0.005;
 constexpr double kMaxTwoHopTimeFactor = 1.02;
 // The largest range relative to its planned size.
 constexpr double kRangeImbalance = 1.01;
+
+// A sort expects one crash or slow part in this much time of all machines together; see journal/exchange-choice.md.
+constexpr double kMachineSecondsPerFault = 1e6;
+// Below this expected number of faults, the errors of the model would decide.
+constexpr double kMinExpectedFaultCount = 0.01;
+// Both exchanges lose the most near the end of the merge.
+constexpr double kWorstLossProgress = 0.9;
 
 struct RoundPrediction {
   WorkTime sample;
@@ -147,41 +155,66 @@ WorkTime predict_recovery(std::span<const pb::NodeHardware> nodes, SortShape sha
   if (shape.input_replica_count < 2) shape.rebuilt_fraction = lost_fraction;
   scenario.node_loss_progress.reset();
   scenario.disk_input_bytes.clear();
+  shape.may_use_groups = false;
   const double round_end_seconds = std::max(scenario.failure_timeout_seconds, is_sealed ? remaining_seconds : 0);
   return {.seconds = round_end_seconds - remaining_seconds +
                      predict_sort(nodes.first(nodes.size() - 1), shape, scenario).seconds(),
           .bottleneck = round.exchange.bottleneck};
 }
 
-SortPlan plan_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape, const SortScenario& scenario,
-                    pb::ExchangeRoute route) {
+// Sets the phases, and the fields that do not depend on the route.
+pb::Prediction make_prediction(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                               const RoundPrediction& round,
+                               const std::function<WorkTime(const pb::Prediction&)>& predict_loss) {
   const double total_disk_rate = std::transform_reduce(nodes.begin(), nodes.end(), 0.0, std::plus(), get_nominal_rate);
   const auto node_count = static_cast<double>(nodes.size());
   const double coordination_seconds = kCoordinationSeconds + kCoordinationSecondsPerNode * node_count;
+  pb::Prediction prediction;
+  add_phase("sample", round.sample, coordination_seconds, prediction);
+  add_phase("exchange", round.exchange, 0, prediction);
+  add_phase("merge", round.merge, 0, prediction);
+  if (predict_loss) add_phase("recovery", predict_loss(prediction), 0, prediction);
+  add_phase("commit", round.commit, coordination_seconds, prediction);
+  prediction.set_bottleneck(std::ranges::max_element(prediction.phases(), {}, &pb::PlanPhase::seconds)->bottleneck());
+  prediction.set_two_pass_seconds(4 * shape.get_bytes() / total_disk_rate);
+  prediction.set_node_count(nodes.size());
+  prediction.set_runs_per_node(
+      static_cast<std::uint32_t>(std::min<double>(round.spill.run_count, std::numeric_limits<std::uint32_t>::max())));
+  prediction.set_spilled_bytes_per_node(static_cast<std::uint64_t>(round.spill.spilled_bytes));
+  prediction.set_reserved_bytes_per_node(compute_space_reservation(shape, nodes.size(), 1 / node_count).bytes);
+  return prediction;
+}
+
+SortPlan plan_groups(std::span<const pb::NodeHardware> nodes, SortShape shape, const SortScenario& scenario) {
+  const RangeReceivers receivers = describe_receivers(nodes, shape, scenario);
+  const GroupPrediction groups = predict_groups(receivers.nodes, receivers.inputs, shape, scenario);
+  const RoundPrediction round{.sample = groups.sample,
+                              .exchange = groups.distribution,
+                              .merge = groups.merge,
+                              .commit = groups.commit,
+                              .spill = {.spilled_bytes = groups.spilled_bytes_per_node}};
+  std::function<WorkTime(const pb::Prediction&)> predict_loss;
+  if (scenario.node_loss_progress)
+    predict_loss = [&](const pb::Prediction&) { return predict_group_recovery(groups, shape, scenario); };
+  shape.bucket_fraction = 1;
+  pb::Prediction prediction = make_prediction(nodes, shape, round, predict_loss);
+  prediction.set_exchange_route(pb::ExchangeRoute::grouped);
+  return {.prediction = prediction, .costs = groups.costs, .output_factor = shape.get_output_disk_factor()};
+}
+
+SortPlan plan_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape, const SortScenario& scenario,
+                    pb::ExchangeRoute route) {
   const RoundPrediction round =
       shape.record_count > 0 ? predict_round(nodes, shape, scenario, route) : RoundPrediction{};
   // If the first pass sends all records, an exchange beside the merge would only take memory.
   if (route == pb::ExchangeRoute::deferred && shape.exchange_route != route && round.work.exchange.exchange == 1) {
     return plan_route(nodes, shape, scenario, pb::ExchangeRoute::direct);
   }
-
-  pb::Prediction prediction;
-  add_phase("sample", round.sample, coordination_seconds, prediction);
-  add_phase("exchange", round.exchange, 0, prediction);
-  add_phase("merge", round.merge, 0, prediction);
-  if (scenario.node_loss_progress && shape.record_count > 0) {
-    add_phase("recovery", predict_recovery(nodes, shape, scenario, round, prediction), 0, prediction);
-  }
-  add_phase("commit", round.commit, coordination_seconds, prediction);
-
-  prediction.set_bottleneck(std::ranges::max_element(prediction.phases(), {}, &pb::PlanPhase::seconds)->bottleneck());
-  prediction.set_two_pass_seconds(4 * shape.get_bytes() / total_disk_rate);
+  std::function<WorkTime(const pb::Prediction&)> predict_loss;
+  if (scenario.node_loss_progress && shape.record_count > 0)
+    predict_loss = std::bind_front(predict_recovery, nodes, std::cref(shape), std::cref(scenario), std::cref(round));
+  pb::Prediction prediction = make_prediction(nodes, shape, round, predict_loss);
   prediction.set_exchange_route(route);
-  prediction.set_node_count(nodes.size());
-  prediction.set_runs_per_node(
-      static_cast<std::uint32_t>(std::min<double>(round.spill.run_count, std::numeric_limits<std::uint32_t>::max())));
-  prediction.set_spilled_bytes_per_node(static_cast<std::uint64_t>(round.spill.spilled_bytes));
-  prediction.set_reserved_bytes_per_node(compute_space_reservation(shape, nodes.size(), 1 / node_count).bytes);
   return {.prediction = prediction,
           .costs = round.costs,
           .early_fraction = round.work.exchange.exchange / round.work.exchange.first_read,
@@ -217,12 +250,85 @@ pb::ExchangeRoute choose_exchange_route(std::span<const pb::NodeHardware> nodes,
   return deferred_seconds < direct_seconds ? pb::ExchangeRoute::deferred : pb::ExchangeRoute::direct;
 }
 
+// Returns nothing if the route does not fit in memory.
+std::optional<pb::ExchangeOption> predict_option(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                                                 SortScenario scenario, pb::ExchangeRoute route) {
+  scenario.slow_disk_factor = 1;
+  scenario.node_loss_progress = kWorstLossProgress;
+  if (!shape.has_protected_input() || nodes.size() <= std::max(shape.input_replica_count, shape.output_replica_count))
+    scenario.node_loss_progress.reset();
+  try {
+    const pb::Prediction prediction = (route == pb::ExchangeRoute::grouped ? plan_groups(nodes, shape, scenario)
+                                                                           : plan_route(nodes, shape, scenario, route))
+                                          .prediction;
+    pb::ExchangeOption option;
+    option.set_exchange_route(prediction.exchange_route());
+    option.set_seconds(prediction.seconds() - get_phase(prediction, "recovery").seconds());
+    option.set_seconds_with_loss(scenario.node_loss_progress ? prediction.seconds() : 0);
+    return option;
+  } catch (const RefusedError&) {
+    return std::nullopt;
+  }
+}
+
+// Returns a prediction with only the route, its reason and the options. `direct_route` is the best without groups.
+pb::Prediction compare_with_groups(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                                   const SortScenario& scenario, pb::ExchangeRoute direct_route) {
+  pb::Prediction choice;
+  choice.set_exchange_route(direct_route);
+  const std::vector<pb::NodeHardware> known_nodes = ignore_slowest_links(nodes);
+  const std::optional<pb::ExchangeOption> direct = predict_option(known_nodes, shape, scenario, direct_route);
+  const std::optional<pb::ExchangeOption> grouped =
+      predict_option(known_nodes, shape, scenario, pb::ExchangeRoute::grouped);
+  if (direct) *choice.add_exchange_options() = *direct;
+  if (grouped) *choice.add_exchange_options() = *grouped;
+  if (!direct || !grouped) {
+    choice.set_exchange_reason(grouped ? "only merge groups fit in the memory"
+                                       : "merge groups do not fit in the memory");
+    if (grouped) choice.set_exchange_route(pb::ExchangeRoute::grouped);
+    return choice;
+  }
+  const double fault_count = static_cast<double>(nodes.size()) * direct->seconds() / kMachineSecondsPerFault;
+  const auto get_expected_seconds = [&](const pb::ExchangeOption& option) {
+    return option.seconds() + fault_count * std::max(0.0, option.seconds_with_loss() - option.seconds());
+  };
+  if (shape.has_stalled) {
+    choice.set_exchange_route(pb::ExchangeRoute::grouped);
+    choice.set_exchange_reason("faults have ended several rounds before they made progress");
+  } else if (fault_count < kMinExpectedFaultCount) {
+    choice.set_exchange_reason("a fault is unlikely in so short a sort");
+  } else if (shape.presorted_fraction > 0) {
+    choice.set_exchange_reason("sorted input is read only once");
+  } else {
+    if (get_expected_seconds(*grouped) < get_expected_seconds(*direct))
+      choice.set_exchange_route(pb::ExchangeRoute::grouped);
+    choice.set_exchange_reason(
+        fmt::format("with {:.2f} expected faults it takes {:.0f} s with merge groups, and {:.0f} s without",
+                    fault_count, get_expected_seconds(*grouped), get_expected_seconds(*direct)));
+  }
+  return choice;
+}
+
 }  // namespace
 
 SortPlan plan_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape, const SortScenario& scenario) {
   shape.validate();
   validate_scenario(scenario, shape, nodes.size());
-  return plan_route(nodes, shape, scenario, choose_exchange_route(nodes, shape, scenario));
+  const bool may_use_groups = shape.may_use_groups && shape.record_count > 0;
+  pb::Prediction choice;
+  if (shape.exchange_route == pb::ExchangeRoute::grouped && may_use_groups) {
+    choice.set_exchange_route(pb::ExchangeRoute::grouped);
+  } else if (shape.exchange_route == pb::ExchangeRoute::automatic && may_use_groups) {
+    choice = compare_with_groups(nodes, shape, scenario, choose_exchange_route(nodes, shape, scenario));
+  } else {
+    choice.set_exchange_route(choose_exchange_route(nodes, shape, scenario));
+  }
+  SortPlan plan = choice.exchange_route() == pb::ExchangeRoute::grouped
+                      ? plan_groups(nodes, shape, scenario)
+                      : plan_route(nodes, shape, scenario, choice.exchange_route());
+  choice.clear_exchange_route();
+  plan.prediction.MergeFrom(choice);
+  return plan;
 }
 
 const pb::PlanPhase& get_phase(const pb::Prediction& prediction, std::string_view name) {

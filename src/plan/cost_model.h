@@ -52,11 +52,12 @@ struct SortPlan {
   double output_factor = 1;
 };
 
-// Chooses the route with the shortest time for a sort on `nodes`, unless shape.exchange_route names one that fits in
-// memory, and predicts that time. The phases are sample, exchange, merge and commit, with recovery before commit if a
-// node is lost. Disks without rates are left out, or count as kUnmeasuredBytesPerSecond if a node has no others; a link
-// without a rate is unlimited. Takes linear time. Throws InvalidInputError if there are fewer nodes than replicas, a
-// node has no disk, or a parameter is out of range, and RefusedError if a node has too little memory.
+// Chooses the route with the shortest expected time for a sort on `nodes`, faults included, unless shape.exchange_route
+// names one that fits in memory, and predicts that time. The phases are sample, exchange, merge and commit, with
+// recovery before commit if a node is lost. Disks without rates are left out, or count as kUnmeasuredBytesPerSecond if
+// a node has no others; a link without a rate is unlimited. Takes linear time. Throws InvalidInputError if there are
+// fewer nodes than replicas, a node has no disk, or a parameter is out of range, and RefusedError if a node has too
+// little memory.
 SortPlan plan_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape, const SortScenario& scenario = {});
 
 inline pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape,

@@ -8,6 +8,7 @@
 #include "io/disk/request_queue.h"
 #include "plan/memory_reserve.h"
 #include "plan/parity_settings.h"
+#include "sort/buckets/piece_page.h"
 #include "sort/merge/run_store.h"
 #include "sort/runs/block.h"
 #include "storage/files/manifest_layout.h"
@@ -45,6 +46,10 @@ constexpr std::size_t kMinExtentsPerDisk = 128;
 constexpr std::size_t kInputBytesPerEarlyByte = 32;
 // Smaller reads cost noticeable CPU time.
 constexpr std::size_t kMinChunkBytes = 256 * kKiB;
+// A disk reads this many chunks of buckets ahead, so that it can continue a read while others wait to be sent.
+constexpr std::size_t kBucketBuffersPerDisk = 6;
+// A chunk of a distribution round sends each group its pages at once, the last of which is partly filled.
+constexpr std::size_t kDistributionPageSetBytes = 512 * kKiB;
 // Input bytes per second that one thread partitions or sorts, with slack for slow processors. A sort thread also
 // compresses, and takes the page faults of a worker's first sort.
 constexpr double kPartitionRate = 800e6;
@@ -98,6 +103,8 @@ void choose_chunks(std::size_t disk_count, std::size_t arena_bytes, const RoundS
   settings.readers_per_disk = disk_count == 1 || settings.chunks_per_extent > 1 ? 2 : 1;
   settings.chunk_buffers_per_disk =
       shape.record_size > arena_bytes / 64 ? 1 : settings.readers_per_disk + (disk_count == 1 ? 2 : 1);
+  if (shape.kind == pb::merge_round && settings.chunk_buffers_per_disk > 1)
+    settings.chunk_buffers_per_disk = kBucketBuffersPerDisk;
 }
 
 // Stripes with parity are whole units. Where a disk's time slice covers a request, they pass through smaller buffers,
@@ -137,6 +144,7 @@ std::size_t choose_batch_bytes(std::size_t arena_bytes, std::size_t sort_thread_
 // Pages that are held beside a merge displace records, and delay the end of every step. Such a round therefore accepts
 // smaller frames, unless its memory is so large that full batches do not matter.
 std::size_t choose_held_page_count(std::size_t queue_count, const RoundShape& shape, std::size_t arena_bytes) {
+  if (shape.kind == pb::distribution_round) return 0;
   const auto get_held_bytes = [&](std::size_t batch_bytes) {
     return queue_count * subtract_saturating(batch_bytes, 2 * shape.page_bytes) / 2;
   };
@@ -148,7 +156,9 @@ std::size_t choose_held_page_count(std::size_t queue_count, const RoundShape& sh
 // Returns the room for pages that wait for grants. The more receivers there are, the more of them are slow at any time.
 std::size_t choose_send_queue_bytes(std::size_t request_bytes, std::size_t arena_bytes, const RoundShape& shape) {
   if (!shape.may_reread) return 2 * request_bytes;
-  return std::max({kMiB, request_bytes / 2, std::min(shape.member_count * 32 * kKiB, arena_bytes / 64)});
+  // Several senders may have the same holder for a while.
+  if (shape.kind == pb::distribution_round) return std::max(kMiB, std::min(4 * request_bytes, arena_bytes / 16));
+  return std::max({kMiB, request_bytes / 2, std::min(shape.get_target_count() * 32 * kKiB, arena_bytes / 64)});
 }
 
 // Returns the buffers of each disk for reading ahead during the sample, which takes seconds among many members. They
@@ -160,7 +170,7 @@ std::size_t count_early_buffers(std::size_t disk_count, std::size_t idle_bytes, 
   const std::size_t page_record_bytes =
       settings.page_bytes / (shape.record_size + record::kOrdinalSize) * shape.record_size;
   const std::size_t full_page_count =
-      subtract_saturating(settings.send_page_count, shape.member_count * settings.partition_thread_count);
+      subtract_saturating(settings.send_page_count, shape.get_target_count() * settings.partition_thread_count);
   const std::size_t absorbed_count = subtract_saturating(full_page_count * page_record_bytes / settings.chunk_bytes,
                                                          disk_count * settings.chunk_buffers_per_disk);
   // The running reads may end at any later time.
@@ -208,6 +218,9 @@ std::size_t choose_parity_rows(const RoundShape& shape, std::size_t arena_bytes,
 // Returns the memory for fetched chunks. It covers what a disk would read while one is under way, which takes longer
 // from parity. In a round that only spills, it also replaces the buffers of a hung disk, which the merge would need.
 std::size_t choose_fetch_buffers(const RoundShape& shape, std::size_t arena_bytes, PipelineSettings& settings) {
+  // A hung disk keeps the buffers of the previous round.
+  if (shape.kind == pb::merge_round)
+    return settings.chunk_buffers_per_disk * storage::get_read_capacity(settings.chunk_bytes);
   if (shape.input_unit_bytes == 0 && !shape.has_input_replicas) return 0;
   const std::size_t bytes =
       std::min(3 * settings.request_bytes, arena_bytes / 48) / (shape.input_unit_bytes > 0 ? 1 : 2);
@@ -261,10 +274,15 @@ std::size_t get_arena_bytes(std::size_t memory_bytes) {
 // A partitioner keeps one open page per member, so pages shrink as the cluster grows. Small pages cost more CPU time.
 std::size_t choose_page_bytes(const RoundShape& shape, std::size_t min_memory_bytes) {
   const std::size_t tagged_size = shape.record_size + record::kOrdinalSize;
+  if (shape.kind == pb::distribution_round) {
+    const std::size_t bytes =
+        std::clamp(kDistributionPageSetBytes / shape.target_count, 8 * kKiB, kExchangeBatchBytes / 2);
+    return round_up(std::max(bytes, tagged_size + sort::kPieceTrailerSize), kIoAlignment);
+  }
   const std::size_t open_page_bytes =
       shape.reserve_bytes > 0 ? shape.reserve_bytes / 64 : std::max(2 * kMiB, min_memory_bytes / 256);
   const std::size_t target_bytes =
-      std::clamp(round_down(open_page_bytes / shape.member_count, kIoAlignment), 8 * kKiB, kExchangeBatchBytes);
+      std::clamp(round_down(open_page_bytes / shape.get_target_count(), kIoAlignment), 8 * kKiB, kExchangeBatchBytes);
   return round_up(std::max(tagged_size, round_down(target_bytes, tagged_size)), kIoAlignment);
 }
 
@@ -284,9 +302,9 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.sort_thread_count = choose_thread_count(disks.total_rate, kSortRate, max_thread_count);
   settings.merge_thread_count = choose_thread_count(disks.total_rate, kMergeRate, max_thread_count / 2);
   const bool has_open_pages = settings.page_bytes >= 2 * (shape.record_size + record::kOrdinalSize);
-  const std::size_t open_page_count = has_open_pages ? shape.member_count * settings.partition_thread_count : 0;
+  const std::size_t open_page_count = has_open_pages ? shape.get_target_count() * settings.partition_thread_count : 0;
   settings.held_page_count =
-      choose_held_page_count(shape.relay ? shape.relay->group_count : shape.member_count, shape, arena_bytes);
+      choose_held_page_count(shape.relay ? shape.relay->group_count : shape.get_target_count(), shape, arena_bytes);
   // With uniform keys the open pages fill at about the same time.
   settings.send_page_count = open_page_count + std::max(open_page_count / 2, settings.held_page_count) +
                              count_pages(choose_send_queue_bytes(settings.request_bytes, arena_bytes, shape));
@@ -307,7 +325,9 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
       disks.count * chunk_pool_bytes + (settings.send_page_count + settings.receive_page_count) * settings.page_bytes;
   const std::size_t replica_bytes = (shape.output_replica_count - 1) * disks.count * settings.request_bytes;
   const std::size_t output_bytes =
-      settings.stripe_buffer_count * settings.stripe_buffer_bytes + std::min(replica_bytes, arena_bytes / 8);
+      shape.kind == pb::distribution_round
+          ? 0
+          : settings.stripe_buffer_count * settings.stripe_buffer_bytes + std::min(replica_bytes, arena_bytes / 8);
   const std::size_t merge_bytes = output_bytes + (shape.may_reread ? exchange_bytes : 0);
   const std::size_t stage_bytes = std::max(exchange_bytes, merge_bytes);
   const record::SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
@@ -320,7 +340,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   const std::size_t rebuild_bytes =
       choose_rebuild_settings(disks, shape, arena_bytes, stage_bytes - exchange_bytes, fetch_bytes, settings.rebuild);
   std::size_t reserved_bytes = stage_bytes + rebuild_bytes + relay_bytes + settings.peer_heap_bytes +
-                               settings.sort_heap_bytes + kServiceReserveBytes;
+                               settings.sort_heap_bytes + shape.bucket_store_bytes + kServiceReserveBytes;
   const std::size_t min_run_memory_bytes = sort::get_min_run_store_bytes(format);
   reserved_bytes += choose_parity_rows(
       shape, arena_bytes, arena_bytes - std::min(arena_bytes, reserved_bytes + min_run_memory_bytes), settings);

@@ -6,6 +6,7 @@
 
 #include "exchange/relay_topology.h"
 #include "proto/common.pb.h"
+#include "proto/sort_round.pb.h"
 #include "sort/runs/run_settings.h"
 #include "storage/partition/stripe_layout.h"
 #include "util/numeric.h"
@@ -52,6 +53,13 @@ struct RoundShape {
   // Unless zero, the round has this much of the memory reserve instead of the arena.
   std::size_t reserve_bytes = 0;
 
+  // The rounds of merge groups use memory like one that may reread.
+  pb::RoundKind kind = pb::direct_round;
+  // In those, the groups or members among which a sender divides its records, and the memory of the bucket store.
+  std::size_t target_count = 0;
+  std::size_t bucket_store_bytes = 0;
+
+  std::size_t get_target_count() const { return kind == pb::direct_round ? member_count : target_count; }
   std::uint64_t get_range_bytes() const {
     return static_cast<std::uint64_t>(range_fraction * static_cast<double>(bytes_per_member));
   }

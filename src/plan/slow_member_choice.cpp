@@ -1,6 +1,7 @@
 #include "plan/slow_member_choice.h"
 
 #include <algorithm>
+#include "plan/group_model.h"
 
 namespace pipesort::plan {
 namespace {
@@ -18,15 +19,23 @@ bool is_removal_faster(const SortShape& shape, const SlowMemberRound& round) {
   const double share_bytes = shape.get_bytes() / round.member_count;
   const double merge_seconds = round.merge_seconds * round.unmerged_fraction;
   const double rest_seconds = round.scan_seconds * (1 - round.scanned_fraction) + merge_seconds;
-  const double next_round_seconds = round.scan_seconds + merge_seconds;
+  const bool has_groups = round.group_size > 0;
+  // With groups, only its pieces are distributed again, and only its range is merged again.
+  const double next_round_seconds =
+      has_groups
+          ? rest_seconds + (round.scan_seconds * round.scanned_fraction + round.merge_seconds) / round.group_size +
+                2 * predict_round_change_seconds(static_cast<std::size_t>(round.member_count))
+          : round.scan_seconds + merge_seconds;
 
   // What the slow part needs for the rest of this round, and as a mere sender in the next.
   double member_seconds = 0;
   double sender_seconds = 0;
   if (round.slowness.part() == pb::Slowness::link) {
     const double copy_count = shape.has_output_parity ? 1 : shape.output_replica_count - 1;
-    member_seconds = share_bytes * (round.unreceived_fraction + copy_count * round.unmerged_fraction) / rate;
-    sender_seconds = share_bytes * round.unmerged_fraction / rate;
+    const double distributed_fraction = has_groups ? 1 - round.scanned_fraction : 0;
+    member_seconds =
+        share_bytes * (distributed_fraction + round.unreceived_fraction + copy_count * round.unmerged_fraction) / rate;
+    sender_seconds = share_bytes * (has_groups ? distributed_fraction : round.unmerged_fraction) / rate;
   } else {
     const double time_factor = round.slowness.needed_bytes_per_second() / rate;
     member_seconds = time_factor * rest_seconds;

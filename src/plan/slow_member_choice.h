@@ -18,6 +18,8 @@ struct SlowMemberRound {
   double unmerged_fraction = 1;
   // The member would have to send its input in the next round too.
   bool has_irreplaceable_input = false;
+  // Of its merge group, or zero in a direct round.
+  double group_size = 0;
 };
 
 // Returns whether the job ends sooner if the round ends now, and the next one gives the member no range.

@@ -27,6 +27,12 @@ struct SortShape {
   bool keeps_rack_protection = false;
   bool input_keeps_rack_protection = false;
   pb::ExchangeRoute exchange_route = pb::ExchangeRoute::automatic;
+  // If false, the planner does not choose merge groups.
+  bool may_use_groups = true;
+  // Faults come so often that direct rounds make no progress.
+  bool has_stalled = false;
+  // With merge groups, the part of the records that still needs space in buckets.
+  double bucket_fraction = 0;
   // A recovery round scans all records, but sorts only this part of them.
   double sorted_fraction = 1;
   // The part of the records that is in inputs which are sorted by the job's key already, and the number of these.

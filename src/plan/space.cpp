@@ -21,9 +21,12 @@ constexpr std::uint64_t kFixedOverheadBytes = 8 * kMiB;
 // Small jobs are not worth an exact split: any node may receive this much.
 constexpr double kMinRangeBytes = 8 * kMiB;
 
-// A record occupies a run or, after the merge, the local output. Peers add their replicas or parity.
+// A record occupies a run or, after the merge, the local output. Peers add their replicas or parity. Buckets stay until
+// the commit.
 double get_disk_bytes_per_record(const SortShape& shape) {
-  return (shape.record_size * shape.get_output_disk_factor() + record::kOrdinalSize) * kFormatOverheadFactor;
+  const double bucket_bytes = shape.bucket_fraction * static_cast<double>(shape.record_size + record::kOrdinalSize);
+  return (shape.record_size * shape.get_output_disk_factor() + record::kOrdinalSize + bucket_bytes) *
+         kFormatOverheadFactor;
 }
 
 // Returns the factor by which the range of a node grows if only `remaining_count` nodes are left.

@@ -62,6 +62,7 @@ std::vector<const WorkerInfo*> list_needed_members(const SortParameters& paramet
 
 std::optional<std::size_t> choose_sort_budget(const SortParameters& parameters, const WorkerMap& workers,
                                               std::size_t reserve_bytes) {
+  if (parameters.shape.exchange_route == pb::ExchangeRoute::grouped) return std::nullopt;
   std::vector<pb::NodeHardware> members;
   for (const WorkerInfo* worker : list_needed_members(parameters, workers, list_writable_workers(workers))) {
     members.push_back(get_usable_hardware(*worker));

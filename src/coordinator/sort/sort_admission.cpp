@@ -63,7 +63,7 @@ plan::SortShape get_unfinished_shape(const SortParameters& parameters, WorkerLis
 // rereading, which the planner would then give up.
 void check_recovery_memory(std::span<const pb::NodeHardware> nodes, const plan::SortShape& shape,
                            std::uint32_t loss_count, pb::ExchangeRoute route) {
-  if (shape.record_count == 0 || !shape.has_protected_input()) return;
+  if (shape.record_count == 0 || !shape.has_protected_input() || route == pb::ExchangeRoute::grouped) return;
   if (route == pb::ExchangeRoute::deferred) route = pb::ExchangeRoute::direct;
   const std::size_t remaining_count = nodes.size() - std::min<std::size_t>(loss_count, nodes.size() - 1);
   const plan::RoundShape round = plan::make_round_shape(
@@ -286,9 +286,12 @@ pb::DatasetHeader describe_output_protection(const plan::SortShape& shape) {
   return header;
 }
 
-SortAdmission plan_admission(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
-                             const std::string& job_id, std::optional<std::uint64_t> finished_record_count,
-                             const ManifestPointer& replaced) {
+namespace {
+
+// Like plan_admission(), with the space for buckets that parameters.shape has.
+SortAdmission plan_shape_admission(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
+                                   const std::string& job_id, std::optional<std::uint64_t> finished_record_count,
+                                   const ManifestPointer& replaced) {
   const plan::SortShape unfinished_shape = get_unfinished_shape(parameters, candidates, finished_record_count);
   SortAdmission admission{.full_disks = find_full_disks(unfinished_shape, candidates, ledger, job_id)};
   if (!finished_record_count) {
@@ -348,6 +351,32 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
   admission.model.prediction.set_is_rack_local(shape.is_protection_inside_racks);
   admission.model.prediction.set_reserved_bytes_per_node(reserved_bytes);
   return admission;
+}
+
+}  // namespace
+
+SortAdmission plan_admission(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
+                             const std::string& job_id, std::optional<std::uint64_t> finished_record_count,
+                             const ManifestPointer& replaced, double missing_piece_fraction) {
+  const auto plan_with = [&](double bucket_fraction, bool may_use_groups) {
+    SortParameters changed = parameters;
+    changed.shape.bucket_fraction = bucket_fraction;
+    changed.shape.may_use_groups = may_use_groups;
+    return plan_shape_admission(changed, candidates, ledger, job_id, finished_record_count, replaced);
+  };
+  const plan::SortShape& shape = parameters.shape;
+  if (shape.exchange_route == pb::ExchangeRoute::grouped && shape.may_use_groups)
+    return plan_with(missing_piece_fraction, true);
+  SortAdmission admission =
+      plan_shape_admission(parameters, candidates, ledger, job_id, finished_record_count, replaced);
+  if (admission.model.prediction.exchange_route() != pb::ExchangeRoute::grouped) return admission;
+  SortAdmission grouped = plan_with(missing_piece_fraction, true);
+  if (grouped.full_disks == admission.full_disks && ledger.get_space_factor(job_id, grouped.requirement) >= 1)
+    return grouped;
+  SortAdmission direct = plan_with(0, false);
+  direct.model.prediction.set_exchange_reason("the disks have no room for the buckets of merge groups");
+  *direct.model.prediction.mutable_exchange_options() = admission.model.prediction.exchange_options();
+  return direct;
 }
 
 pb::Prediction check_and_predict_sort(const SortParameters& parameters, const ManifestPointer& replaced,

@@ -55,10 +55,12 @@ struct SortAdmission {
 // A sort that has been admitted has a `finished_record_count`, whose output is on the disks already. Any other also
 // needs the space and the memory for the faults that it has to survive, and RefusedError is thrown if it lacks that
 // memory. Its output is also subject to check_rack_protection() against `replaced`.
+// It gets merge groups only if it has asked for them, or if their buckets fit too. `missing_piece_fraction` is the part
+// of the records that its buckets lack.
 SortAdmission plan_admission(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
                              const std::string& job_id,
                              std::optional<std::uint64_t> finished_record_count = std::nullopt,
-                             const ManifestPointer& replaced = nullptr);
+                             const ManifestPointer& replaced = nullptr, double missing_piece_fraction = 1);
 
 // Returns whether the requirement of plan_admission() would fit. An admitted sort needs no room for a further loss.
 bool has_space_for_sort(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,

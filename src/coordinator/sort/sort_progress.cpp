@@ -21,26 +21,28 @@ void add_statistics(const pb::RoundResult& result, pb::JobNodeStatus& node) {
   }
 }
 
-void update_input_tally(const RoundMembers& members, const SortParameters& parameters, pb::SortProgress& progress) {
-  std::vector<const pb::RoundResult*> results;
-  for (std::uint32_t index = 0; index < members.get_count(); ++index) {
-    const std::optional<pb::RoundResult>& result = members.get_result(index);
-    if (result) results.push_back(&*result);
-  }
-  const std::optional<record::Tally> tally = find_input_tally(results, parameters.shape.record_count);
-  if (!tally) return;
-  check_scanned_inputs(parameters.inputs, results);
+}  // namespace
+
+bool update_input_tally(std::span<const pb::RoundResult* const> scans, const SortParameters& parameters,
+                        pb::SortProgress& progress) {
+  const std::optional<record::Tally> tally = find_input_tally(scans, parameters.shape.record_count);
+  if (!tally) return false;
+  check_scanned_inputs(parameters.inputs, scans);
   if (progress.has_input_tally()) {
     check_same_tally("this scan of the input", *tally, "an earlier scan",
                      record::Tally::from_message(progress.input_tally()));
   }
   *progress.mutable_input_tally() = tally->to_message();
+  return true;
 }
 
-}  // namespace
-
 void add_round_results(const RoundMembers& members, const SortParameters& parameters, pb::SortProgress& progress) {
-  update_input_tally(members, parameters, progress);
+  std::vector<const pb::RoundResult*> results;
+  for (std::uint32_t index = 0; index < members.get_count(); ++index) {
+    const std::optional<pb::RoundResult>& result = members.get_result(index);
+    if (result) results.push_back(&*result);
+  }
+  update_input_tally(results, parameters, progress);
   for (std::uint32_t index = 0; index < members.get_count(); ++index) {
     const std::optional<pb::RoundResult>& result = members.get_result(index);
     if (!result) continue;

@@ -8,6 +8,11 @@
 
 namespace pipesort::coordinator {
 
+// Returns whether `scans` cover each input record exactly once, and if so stores their tally in `progress`. Throws
+// ProofError if it differs from that of an earlier scan, or from the inputs' manifests.
+bool update_input_tally(std::span<const pb::RoundResult* const> scans, const SortParameters& parameters,
+                        pb::SortProgress& progress);
+
 // Moves the results of the finished round into `progress`, and clears its plan, to which `members` refers.
 // Throws ProofError if the round has read other input than an earlier one.
 void add_round_results(const RoundMembers& members, const SortParameters& parameters, pb::SortProgress& progress);

@@ -23,4 +23,11 @@ inline KeyRangeMessages cut_ranges(const KeyRangeMessages& ranges, const pb::Rer
   return parts;
 }
 
+// Returns the parts of `ranges` between their member's cuts for `step` and for the next step. `step` is in
+// [0, plan.step_count()].
+inline KeyRangeMessages get_step_ranges(KeyRangeMessages ranges, const pb::RereadPlan& plan, std::uint32_t step) {
+  if (step > 0) ranges = cut_ranges(ranges, plan, step, CutSide::kAbove);
+  return step < plan.step_count() ? cut_ranges(ranges, plan, step + 1, CutSide::kBelow) : ranges;
+}
+
 }  // namespace pipesort::sort

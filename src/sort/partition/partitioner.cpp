@@ -29,32 +29,58 @@ Partitioner::Partitioner(std::size_t member_count, AcquirePage acquire_page, Sen
 
 std::size_t Partitioner::add_records(const RangeTable& table, Bytes records, std::uint64_t first_ordinal,
                                      record::Tally* tally) {
-  tagged_size_ = table.get_format().get_tagged_size();
-  std::size_t added_count = 0;
   const std::size_t record_size = table.get_format().get_record_size();
+  const auto find_members = [&](Bytes group, std::size_t first_index, std::span<std::uint32_t> member_indexes) {
+    if (tally != nullptr) {
+      tally->add_consecutive(group, record_size, first_ordinal + first_index);
+      record::validate_keys(table.get_format().get_fields(), group, record_size, first_ordinal + first_index);
+    }
+    table.find_members(group.data(), first_ordinal + first_index, member_indexes);
+  };
+  return add_groups(table.get_format(), records, record_size, find_members,
+                    [=](const std::byte* /*record*/, std::size_t index) { return first_ordinal + index; });
+}
+
+std::size_t Partitioner::add_tagged_records(const RangeTable& table, Bytes tagged_records,
+                                            const SliceSet* dropped_slices) {
+  const std::size_t stride = table.get_format().get_tagged_size();
+  const auto get_ordinal = [stride](const std::byte* record, std::size_t /*index*/) {
+    return record::load_ordinal(record + stride - record::kOrdinalSize);
+  };
+  const auto find_members = [&](Bytes group, std::size_t /*first_index*/, std::span<std::uint32_t> member_indexes) {
+    table.find_tagged_members(group.data(), member_indexes);
+    for (std::size_t index = 0; dropped_slices != nullptr && index < member_indexes.size(); ++index) {
+      if (dropped_slices->contains_ordinal(get_ordinal(&group[index * stride], index)))
+        member_indexes[index] = RangeTable::kNoMember;
+    }
+  };
+  return add_groups(table.get_format(), tagged_records, stride, find_members, get_ordinal);
+}
+
+template <typename FindMembers, typename GetOrdinal>
+std::size_t Partitioner::add_groups(const record::SortKeyFormat& format, Bytes records, std::size_t stride,
+                                    FindMembers find_members, GetOrdinal get_ordinal) {
+  tagged_size_ = format.get_tagged_size();
+  std::size_t added_count = 0;
   const std::size_t group_bytes =
-      std::clamp<std::size_t>(kGroupBytes / record_size, 1, RangeTable::kMaxGroupRecordCount) * record_size;
+      std::clamp<std::size_t>(kGroupBytes / stride, 1, RangeTable::kMaxGroupRecordCount) * stride;
   std::array<std::uint32_t, RangeTable::kMaxGroupRecordCount> storage;
   std::array<SelectedRecord, RangeTable::kMaxGroupRecordCount> selection;
-  while (!records.empty()) {
+  for (std::size_t first_index = 0; !records.empty();) {
     const Bytes group = records.first(std::min(group_bytes, records.size()));
-    const std::span member_indexes = std::span(storage).first(group.size() / record_size);
-    if (tally != nullptr) {
-      tally->add_consecutive(group, record_size, first_ordinal);
-      record::validate_keys(table.get_format().get_fields(), group, record_size, first_ordinal);
-    }
-    table.find_members(group.data(), first_ordinal, member_indexes);
+    const std::span member_indexes = std::span(storage).first(group.size() / stride);
+    find_members(group, first_index, member_indexes);
     // A branch per record would be mispredicted often when a part of each range is withheld.
     std::size_t selected_count = 0;
     for (std::uint32_t index = 0; index < member_indexes.size(); ++index) {
       selection[selected_count] = {.record_index = index, .member_index = member_indexes[index]};
       selected_count += static_cast<std::size_t>(member_indexes[index] != RangeTable::kNoMember);
     }
-    record::run_with_record_copier(record_size, [&](auto copy_record) {
-      scatter(group.data(), copy_record, first_ordinal, std::span(selection).first(selected_count));
+    record::run_with_record_copier(format.get_record_size(), [&](auto copy_record) {
+      scatter(group.data(), stride, copy_record, get_ordinal, first_index, std::span(selection).first(selected_count));
     });
     added_count += selected_count;
-    first_ordinal += member_indexes.size();
+    first_index += member_indexes.size();
     records = records.subspan(group.size());
   }
   return added_count;
@@ -66,9 +92,9 @@ void Partitioner::flush() {
   }
 }
 
-template <typename Copier>
-void Partitioner::scatter(const std::byte* records, Copier copy_record, std::uint64_t first_ordinal,
-                          std::span<const SelectedRecord> selection) {
+template <typename Copier, typename GetOrdinal>
+void Partitioner::scatter(const std::byte* records, std::size_t stride, Copier copy_record, GetOrdinal get_ordinal,
+                          std::size_t first_index, std::span<const SelectedRecord> selection) {
   // Local copies, which the stores cannot alias.
   const std::span cursors = cursors_;
   const std::size_t lookahead_bytes = lookahead_bytes_;
@@ -80,8 +106,9 @@ void Partitioner::scatter(const std::byte* records, Copier copy_record, std::uin
     std::byte* const next = cursor.next = destination + copy_record.size + record::kOrdinalSize;
     const bool is_full = next == cursor.end;
     record::prefetch_lines<Copier::kLineCount, /*kIsForWriting=*/true>(destination + lookahead_bytes);
-    copy_record(destination, records + record_index * copy_record.size);
-    record::store_ordinal(destination + copy_record.size, first_ordinal + record_index);
+    const std::byte* const source = records + record_index * stride;
+    copy_record(destination, source);
+    record::store_ordinal(destination + copy_record.size, get_ordinal(source, first_index + record_index));
     if (is_full) [[unlikely]]
       close_page(member_index);
   }

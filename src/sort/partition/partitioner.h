@@ -6,6 +6,7 @@
 
 #include "record/tally.h"
 #include "sort/partition/range_table.h"
+#include "sort/partition/slice_map.h"
 
 namespace pipesort::sort {
 
@@ -23,6 +24,9 @@ class Partitioner {
   // record size.
   std::size_t add_records(const RangeTable& table, Bytes records, std::uint64_t first_ordinal, record::Tally* tally);
 
+  // Like add_records(), for tagged records. It leaves out those of `dropped_slices`, unless that is null.
+  std::size_t add_tagged_records(const RangeTable& table, Bytes tagged_records,
+                                 const SliceSet* dropped_slices = nullptr);
   // Sends the pages that are partly filled.
   void flush();
 
@@ -37,9 +41,15 @@ class Partitioner {
     std::uint32_t member_index;
   };
 
-  template <typename Copier>
-  void scatter(const std::byte* records, Copier copy_record, std::uint64_t first_ordinal,
-               std::span<const SelectedRecord> selection);
+  // Adds records that are `stride` bytes apart, a group at a time. `find_members` gets the group, the index of its
+  // first
+  // record and the storage for its member indexes. `get_ordinal` gets a record and its index.
+  template <typename FindMembers, typename GetOrdinal>
+  std::size_t add_groups(const record::SortKeyFormat& format, Bytes records, std::size_t stride,
+                         FindMembers find_members, GetOrdinal get_ordinal);
+  template <typename Copier, typename GetOrdinal>
+  void scatter(const std::byte* records, std::size_t stride, Copier copy_record, GetOrdinal get_ordinal,
+               std::size_t first_index, std::span<const SelectedRecord> selection);
   [[gnu::noinline]] void open_page(std::uint32_t member_index);
   [[gnu::noinline]] void close_page(std::uint32_t member_index);
 

@@ -87,6 +87,21 @@ void RangeTable::build_cells() {
 
 void RangeTable::find_members(const std::byte* records, std::uint64_t first_ordinal,
                               std::span<std::uint32_t> member_indexes) const {
+  find_members(
+      records, format_.get_record_size(), [=](std::size_t index) { return first_ordinal + index; }, member_indexes);
+}
+
+void RangeTable::find_tagged_members(const std::byte* tagged_records, std::span<std::uint32_t> member_indexes) const {
+  const std::size_t stride = format_.get_tagged_size();
+  const std::byte* const ordinals = tagged_records + format_.get_record_size();
+  find_members(
+      tagged_records, stride, [=](std::size_t index) { return record::load_ordinal(ordinals + index * stride); },
+      member_indexes);
+}
+
+template <typename GetOrdinal>
+void RangeTable::find_members(const std::byte* records, std::size_t stride, GetOrdinal get_ordinal,
+                              std::span<std::uint32_t> member_indexes) const {
   std::array<std::uint32_t, kMaxGroupRecordCount> searched_indexes;
   std::size_t search_count = 0;
   if (cell_member_indexes_.empty()) {
@@ -96,38 +111,36 @@ void RangeTable::find_members(const std::byte* records, std::uint64_t first_ordi
     // Local copies, which the stores cannot alias.
     const record::KeyField field = format_.get_fields().front();
     const CellGrid grid = grid_;
-    const std::size_t record_size = format_.get_record_size();
     for (std::size_t index = 0; index < member_indexes.size(); ++index) {
-      member_indexes[index] = cell_member_indexes_[grid.find_cell(field.load_word(records + index * record_size, 0))];
+      member_indexes[index] = cell_member_indexes_[grid.find_cell(field.load_word(records + index * stride, 0))];
     }
     for (std::uint32_t index = 0; index < member_indexes.size(); ++index) {
       searched_indexes[search_count] = index;
       search_count += static_cast<std::size_t>(member_indexes[index] == kNeedsSearch);
     }
   }
-  search_members(records, first_ordinal, std::span(searched_indexes).first(search_count), member_indexes);
+  search_members(records, stride, get_ordinal, std::span(searched_indexes).first(search_count), member_indexes);
 }
 
-void RangeTable::search_members(const std::byte* records, std::uint64_t first_ordinal,
+template <typename GetOrdinal>
+void RangeTable::search_members(const std::byte* records, std::size_t stride, GetOrdinal get_ordinal,
                                 std::span<const std::uint32_t> record_indexes,
                                 std::span<std::uint32_t> member_indexes) const {
-  const std::size_t record_size = format_.get_record_size();
   const bool is_window_exact = shared_prefix_.empty() && max_bound_size_ <= sizeof(Uint128);
   std::string scratch;
   for (std::size_t first = 0; first < record_indexes.size(); first += kLaneCount) {
     const auto indexes = record_indexes.subspan(first, std::min(kLaneCount, record_indexes.size() - first));
     std::array<Uint128, kLaneCount> keys{};
     for (std::size_t lane = 0; lane < indexes.size(); ++lane) {
-      keys[lane] = format_.load_window(records + indexes[lane] * record_size, first_ordinal + indexes[lane],
-                                       shared_prefix_.size());
+      keys[lane] =
+          format_.load_window(records + indexes[lane] * stride, get_ordinal(indexes[lane]), shared_prefix_.size());
     }
     const std::array buckets = find_buckets(windows_, keys);
     for (std::size_t lane = 0; lane < indexes.size(); ++lane) {
       const std::size_t index = indexes[lane];
       std::size_t bucket = std::min(buckets[lane], bounds_.size());
       if (!is_window_exact) {
-        bucket =
-            find_long_key_bucket(records + index * record_size, first_ordinal + index, bucket, keys[lane], scratch);
+        bucket = find_long_key_bucket(records + index * stride, get_ordinal(index), bucket, keys[lane], scratch);
       }
       member_indexes[index] = bucket_member_indexes_[bucket];
     }

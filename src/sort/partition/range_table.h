@@ -23,6 +23,8 @@ class RangeTable {
   void find_members(const std::byte* records, std::uint64_t first_ordinal,
                     std::span<std::uint32_t> member_indexes) const;
 
+  // The same for tagged records.
+  void find_tagged_members(const std::byte* tagged_records, std::span<std::uint32_t> member_indexes) const;
   const record::SortKeyFormat& get_format() const { return format_; }
 
  private:
@@ -38,8 +40,13 @@ class RangeTable {
   };
 
   void build_cells();
+  // The records are `stride` bytes apart. `get_ordinal` takes the index of one.
+  template <typename GetOrdinal>
+  void find_members(const std::byte* records, std::size_t stride, GetOrdinal get_ordinal,
+                    std::span<std::uint32_t> member_indexes) const;
   // Stores the member indexes of the records at `record_indexes`, by binary search among the bounds.
-  void search_members(const std::byte* records, std::uint64_t first_ordinal,
+  template <typename GetOrdinal>
+  void search_members(const std::byte* records, std::size_t stride, GetOrdinal get_ordinal,
                       std::span<const std::uint32_t> record_indexes, std::span<std::uint32_t> member_indexes) const;
   std::size_t find_long_key_bucket(const std::byte* record, std::uint64_t ordinal, std::size_t window_bucket,
                                    Uint128 window, std::string& scratch) const;

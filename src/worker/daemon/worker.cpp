@@ -31,11 +31,12 @@ constexpr std::uint64_t kMinMemberCount = 128;
 constexpr std::size_t kRestartThreadCount = 16;
 constexpr Seconds kThreadProbeInterval{1};
 
-std::unique_ptr<Task> create_task(const WorkerContext& context, pb::TaskSpec spec) {
+std::unique_ptr<Task> create_task(HolderTable& holders, const WorkerContext& context, pb::TaskSpec spec) {
+  if (spec.has_holder()) return holders.create_task(context, spec.task_id(), spec.holder());
   if (spec.has_dataset()) return create_dataset_task(context, std::move(*spec.mutable_dataset()));
   if (!spec.has_round()) throw InvalidInputError("the task is of a kind that this version does not support");
   raise_descriptor_limit(kBaseDescriptorCount + kDescriptorsPerMember * spec.round().members_size());
-  return create_round_task(context, std::move(*spec.mutable_round()));
+  return create_round_task(context, std::move(*spec.mutable_round()), holders);
 }
 
 void check_memory_limit(const WorkerConfig& config) {
@@ -71,7 +72,8 @@ void release_code_pages_periodically(const std::stop_token& stop) {
 // tasks, which frees their threads, and the cluster recovers as from a restart of the process.
 bool try_run_node(const WorkerConfig& config, const std::stop_token& stop) {
   try {
-    WorkerNode node(config, create_task, stop);
+    HolderTable holders;
+    WorkerNode node(config, std::bind_front(create_task, std::ref(holders)), stop);
     release_code_pages();
     node.run(stop);
     return true;

@@ -36,6 +36,10 @@ ChunkQueue::ChunkQueue(const InputLayout& input, std::size_t disk_count, const C
   for (std::size_t index = 0; index < input.get_file_count(); ++index) {
     if (!input.is_presorted(index)) add_file(index);
   }
+  if (input.get_spec().kind() == pb::distribution_round) {
+    order_by_slices();
+    return;
+  }
   for (std::size_t index = 0; index < disk_count; ++index) {
     if (!queues_[index].empty()) order_first_reads(index);
   }
@@ -142,6 +146,12 @@ void ChunkQueue::add_presorted_files(const PresortedIndex& index, const pb::Roun
   }
 }
 
+void ChunkQueue::remove_share() {
+  share_reads_.pop_front();
+  // What is left of the postponed files would keep its slices incomplete until the end.
+  if (share_reads_.empty() && input_.get_spec().kind() == pb::distribution_round) order_by_slices();
+}
+
 std::uint64_t ChunkQueue::count_share_records() const {
   std::uint64_t record_count = 0;
   for (const ChunkRead& read : share_reads_) record_count += read.chunk.record_count;
@@ -172,9 +182,22 @@ void ChunkQueue::add_file(std::size_t file_index) {
 std::vector<Chunk> ChunkQueue::list_chunks(std::size_t file_index) const {
   std::vector<Chunk> chunks;
   for (std::uint64_t first = 0; first < input_.get_file(file_index).record_count();) {
-    first += chunks.emplace_back(input_.make_chunk(file_index, first, chunk_record_count_)).record_count;
+    const Chunk chunk = input_.make_chunk(file_index, first, chunk_record_count_);
+    std::ranges::copy(input_.select_parts(chunk), std::back_inserter(chunks));
+    first += chunk.record_count;
   }
   return chunks;
+}
+
+void ChunkQueue::order_by_slices() {
+  const auto get_position = [this](const ChunkRead& read) {
+    return std::tuple(sort::SliceMap::get_scan_position(input_.find_slice(read.chunk)), read.chunk.file_index,
+                      read.chunk.first_record);
+  };
+  std::ranges::sort(share_reads_, {}, get_position);
+  for (DiskQueue& queue : queues_) {
+    if (!queue.empty()) std::ranges::sort(queue.at(0).reads, {}, get_position);
+  }
 }
 
 // Orders sequences of extents by golden-ratio steps from an offset that differs for each member. If each file sweeps

@@ -68,7 +68,7 @@ class ChunkQueue {
 
   // The chunks of shares need no disk, and are all in step 0. peek_share() returns null if there is none.
   const ChunkRead* peek_share() const { return share_reads_.empty() ? nullptr : &share_reads_.front(); }
-  void remove_share() { share_reads_.pop_front(); }
+  void remove_share();
   std::uint64_t count_share_records() const;
   // Call it when the ranges arrive.
   void postpone_rebuild_sources();
@@ -84,6 +84,7 @@ class ChunkQueue {
   void add_file(std::size_t file_index);
   std::vector<Chunk> list_chunks(std::size_t file_index) const;
   void order_first_reads(std::size_t disk_index);
+  void order_by_slices();
 
   const InputLayout& input_;
   const std::uint64_t chunk_record_count_;

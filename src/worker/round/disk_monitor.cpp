@@ -36,7 +36,7 @@ class DiskMeter {
 
 }  // namespace
 
-void monitor_disks(Round& round, const std::stop_token& stop) {
+void monitor_disks(Round& round, RecordSender& sender, const std::stop_token& stop) {
   std::vector<DiskMeter> meters;
   while (meters.size() < round.context.disks->get_disk_count())
     meters.emplace_back(round.context.disks->get_disk(meters.size()));
@@ -56,6 +56,7 @@ void monitor_disks(Round& round, const std::stop_token& stop) {
       return state.machine.get_sender().needs_parity_groups();
     });
     if (needs_parity_groups && !std::exchange(has_asked, true)) round.context.notify();
+    sender.check_disks();
   }
 }
 

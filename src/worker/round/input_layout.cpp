@@ -1,5 +1,6 @@
 #include "worker/round/input_layout.h"
 
+#include <algorithm>
 #include "util/error.h"
 #include "util/numeric.h"
 #include "util/random_id.h"
@@ -17,6 +18,7 @@ void validate_stripes(const pb::InputFile& file) {
 }  // namespace
 
 InputLayout::InputLayout(const pb::RoundSpec& spec) : spec_(spec) {
+  if (spec.kind() == pb::distribution_round) slices_.emplace(spec.group().slices());
   for (int index = 0; index < spec.input_files_size(); ++index) {
     const pb::InputFile& file = spec.input_files(index);
     validate_stripes(file);
@@ -49,6 +51,18 @@ Chunk InputLayout::make_chunk(std::size_t file_index, std::uint64_t first_record
   const std::uint64_t end_record =
       std::min(file.record_count(), round_up(first_record + 1, file.stripe_record_count()));
   return {file_index, first_record, std::min(max_record_count, end_record - first_record)};
+}
+
+std::vector<Chunk> InputLayout::select_parts(const Chunk& chunk) const {
+  if (!slices_) return {chunk};
+  std::vector<Chunk> parts;
+  const std::uint64_t first_ordinal = get_first_ordinal(chunk);
+  for (std::uint64_t offset = 0, end = 0; offset < chunk.record_count; offset = end) {
+    end = std::min(chunk.record_count, slices_->get_extent_end(first_ordinal + offset) - first_ordinal);
+    if (std::ranges::binary_search(spec_.group().slice_indexes(), slices_->find_slice(first_ordinal + offset)))
+      parts.push_back({chunk.file_index, chunk.first_record + offset, end - offset});
+  }
+  return parts;
 }
 
 std::uint64_t InputLayout::get_first_ordinal(const Chunk& chunk) const {

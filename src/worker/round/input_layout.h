@@ -1,8 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <unordered_map>
+#include <vector>
 
 #include "proto/sort_round.pb.h"
+#include "sort/partition/slice_map.h"
 #include "storage/files/storage_context.h"
 
 namespace pipesort::worker {
@@ -54,12 +57,18 @@ class InputLayout {
 
   // Returns the longest chunk of at most `max_record_count` records that starts at `first_record`, which must exist.
   Chunk make_chunk(std::size_t file_index, std::uint64_t first_record, std::uint64_t max_record_count) const;
+  // Returns the parts of `chunk` that the round scans. In a distribution round, each lies in one slice.
+  std::vector<Chunk> select_parts(const Chunk& chunk) const;
+  // Of a chunk that select_parts() has returned. Requires a distribution round.
+  std::uint32_t find_slice(const Chunk& chunk) const { return slices_.value().find_slice(get_first_ordinal(chunk)); }
   std::uint64_t get_first_ordinal(const Chunk& chunk) const;
   std::uint64_t get_size(const Chunk& chunk) const { return chunk.record_count * spec_.record_size(); }
 
  private:
   const pb::RoundSpec& spec_;
   std::unordered_map<std::uint64_t, std::size_t> file_indexes_;
+  // Present in a distribution round.
+  std::optional<sort::SliceMap> slices_;
   bool has_other_sources_ = true;
 };
 

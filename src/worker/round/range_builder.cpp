@@ -180,7 +180,7 @@ double RangeBuilder::get_capacity_factor(const sort::RunStore& store) const {
 // Senders withhold as much as the receiver needs whose records compress least.
 void RangeBuilder::announce_capacity(const sort::RunStore& store) {
   const MutexLock lock(mutex_);
-  if (plan_.step_count() == 0 || merge_stopwatch_) return;
+  if (plan_.step_count() == 0 || merge_stopwatch_ || round_.spec.kind() == pb::merge_round) return;
   const double factor = get_capacity_factor(store);
   if (std::abs(factor - capacity_factor_) < kCapacityTolerance * factor) return;
   capacity_factor_ = factor;

@@ -1,5 +1,6 @@
 #include "worker/round/round.h"
 
+#include "exchange/round_peers.h"
 #include "io/disk/disk_set.h"
 #include "storage/files/buffers.h"
 #include "storage/files/manifest_layout.h"
@@ -42,10 +43,13 @@ bool has_input_replicas(const pb::RoundSpec& spec) {
 
 }  // namespace
 
-Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
+Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec, std::shared_ptr<Holder> round_holder)
     : context(std::move(worker_context)),
       spec(resolve_spec(std::move(round_spec))),
       format(spec.record_size(), spec.key()),
+      holder(std::move(round_holder)),
+      held_contents(holder ? holder->keep_rounds(spec.group().held_round_ids()) : decltype(held_contents)()),
+      peer_indexes(exchange::list_peer_indexes(spec)),
       relay_topology(exchange::make_relay_topology(spec)),
       shape{.record_size = spec.record_size(),
             .member_count = static_cast<std::size_t>(spec.members().size()),
@@ -59,7 +63,10 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
             .page_bytes = spec.page_bytes(),
             .relay = relay_topology ? std::optional(relay_topology->get_shape(spec.member_index())) : std::nullopt,
             .may_reread = spec.may_reread(),
-            .reserve_bytes = context.reserve_bytes},
+            .reserve_bytes = context.reserve_bytes,
+            .kind = spec.kind(),
+            .target_count = spec.kind() == pb::distribution_round ? spec.group().group_count() : peer_indexes.size(),
+            .bucket_store_bytes = holder ? holder->get_memory_bytes() : 0},
       settings(plan::choose_pipeline_settings(context.hardware, shape)),
       stripes(plan::choose_stripe_layout(settings, shape, spec.stripe_record_count())),
       input(*context.storage.store, spec),

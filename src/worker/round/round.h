@@ -1,10 +1,13 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
+#include <vector>
 
 #include "exchange/relay_topology.h"
 #include "plan/pipeline_settings.h"
 #include "record/sort_key.h"
+#include "worker/round/holder.h"
 #include "worker/round/input_fetcher.h"
 #include "worker/round/round_input.h"
 #include "worker/round/round_state.h"
@@ -15,7 +18,8 @@ namespace pipesort::worker {
 // What the stages of one round share on one member.
 struct Round {
   // Does not block. Throws RefusedError if the worker's memory is too small for the round.
-  Round(WorkerContext worker_context, pb::RoundSpec round_spec);
+  // `round_holder` is the one that the spec names, if any.
+  Round(WorkerContext worker_context, pb::RoundSpec round_spec, std::shared_ptr<Holder> round_holder = nullptr);
 
   std::uint64_t get_bytes_per_member() const {
     return spec.input_record_count() * spec.record_size() / spec.members().size();
@@ -36,17 +40,29 @@ struct Round {
   }
   const pb::RoundMember& get_member(std::uint32_t index) const { return spec.members().at(static_cast<int>(index)); }
 
+  // `member_index` must be one of peer_indexes.
+  std::uint32_t get_exchange_index(std::uint32_t member_index) const {
+    return std::ranges::lower_bound(peer_indexes, member_index) - peer_indexes.begin();
+  }
+
   const WorkerContext context;
   const pb::RoundSpec spec;
   const record::SortKeyFormat format;
+  // Null in a direct round, and for a member that only scans.
+  const std::shared_ptr<Holder> holder;
+  // What earlier rounds have stored in the holder.
+  const std::vector<std::shared_ptr<const sort::BucketContents>> held_contents;
+  // Ascending. The members of this member's exchange.
+  const std::vector<std::uint32_t> peer_indexes;
   // Present in a two-hop exchange.
   const std::optional<exchange::RelayTopology> relay_topology;
   const plan::RoundShape shape;
   const plan::PipelineSettings settings;
   const storage::StripeLayout stripes;
   RoundInput input;
-  // Set once the run store has its memory. Until then the store waits for every borrowed buffer, and all senders wait
-  // for the store, so no stage may keep such a buffer for work that depends on the exchange.
+  // Set once the run store, or in a distribution round the bucket store, has its memory. Until then the store waits for
+  // every borrowed buffer, and all senders wait for the store, so no stage may keep such a buffer for work that depends
+  // on the exchange.
   std::atomic<bool> has_run_store = false;
   // Present if the input has parity, once the task runs.
   std::optional<InputRebuilder> rebuilder;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cassert>
 
+#include "exchange/round_peers.h"
 #include "plan/reread_plan.h"
 #include "sort/partition/cut_ranges.h"
 #include "util/error.h"
@@ -18,11 +19,12 @@ void validate_update(const pb::RoundUpdate& update, const pb::RoundSpec& spec) {
   }
   const pb::RereadPlan& plan = update.reread();
   if (plan.step_count() == 0) return;
-  const auto has_all_cuts = [&](const pb::RangeCuts& cuts) {
-    return std::cmp_equal(cuts.keys().size(), plan.step_count());
+  const auto has_all_cuts = [&](std::uint32_t member_index) {
+    return std::cmp_equal(plan.ranges(static_cast<int>(member_index)).keys().size(), plan.step_count());
   };
   if (!spec.may_reread() || plan.step_count() >= exchange::kAllSteps - 1 ||
-      plan.ranges().size() != spec.members().size() || !std::ranges::all_of(plan.ranges(), has_all_cuts)) {
+      plan.ranges().size() != spec.members().size() ||
+      !std::ranges::all_of(exchange::list_peer_indexes(spec), has_all_cuts)) {
     throw CorruptionError("the cuts for step_count={} do not match the round", plan.step_count());
   }
 }
@@ -30,20 +32,26 @@ void validate_update(const pb::RoundUpdate& update, const pb::RoundSpec& spec) {
 }  // namespace
 
 RoundMachine::RoundMachine(const InputLayout& input, std::size_t disk_count, const ChunkSizes& sizes)
-    : spec_(input.get_spec()), sender_(input, disk_count, sizes) {}
+    : input_(input), spec_(input.get_spec()), sender_(input, disk_count, sizes) {}
 
 void RoundMachine::apply_update(const pb::RoundUpdate& update) {
   validate_update(update, spec_);
-  if (!has_ranges()) {
+  if (!has_ranges() && spec_.kind() != pb::distribution_round) {
     std::ranges::copy_if(update.ranges(), std::back_inserter(own_ranges_), [this](const pb::KeyRange& range) {
       return range.member_index() == spec_.member_index() && !sort::is_empty_range(range);
     });
   }
-  if (!has_ranges() && !update.ranges().empty()) sender_.set_ranges(update);
+  if (!has_ranges() && !update.ranges().empty()) {
+    if (spec_.kind() == pb::distribution_round) holder_table_.emplace(spec_, update.holder_bytes());
+    // A merge round has no input files, and a BucketSendMachine sends its markers.
+    if (spec_.kind() != pb::merge_round) sender_.set_ranges(update);
+  }
   pb::RoundUpdate previous = std::exchange(update_, update);
   if (update.ranges().empty()) {
     update_.mutable_ranges()->Swap(previous.mutable_ranges());
     update_.mutable_reread()->Swap(previous.mutable_reread());
+    update_.mutable_holder_bytes()->Swap(previous.mutable_holder_bytes());
+    update_.mutable_bucket_ranges()->Swap(previous.mutable_bucket_ranges());
   }
   sender_.get_policy().set_advice(update.read_advice());
   if (update.has_parity_groups()) sender_.set_has_parity_groups();
@@ -73,6 +81,11 @@ sort::KeyRangeMessages RoundMachine::get_target_ranges(const ChunkRead& read) co
   if (read.step > 0) return sort::cut_ranges(update_.ranges(), update_.reread(), read.step, sort::CutSide::kAbove);
   if (read.cut_step == 0) return update_.ranges();
   return sort::cut_ranges(update_.ranges(), update_.reread(), read.cut_step, sort::CutSide::kBelow);
+}
+
+std::vector<std::optional<std::uint32_t>> RoundMachine::find_holders(const ChunkRead& read) const {
+  if (!holder_table_) return {};
+  return holder_table_->find_holders(input_.find_slice(read.chunk));
 }
 
 std::uint64_t RoundMachine::start_batch(std::size_t page_count) {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "exchange/exchange_status.h"
+#include "sort/partition/holder_table.h"
 #include "sort/partition/key_range.h"
 #include "worker/round/send_machine.h"
 
@@ -42,7 +43,7 @@ class RoundMachine {
 
   const pb::RoundUpdate& get_update() const { return update_; }
   bool has_ranges() const { return !update_.ranges().empty(); }
-  // The member's own ranges, ascending.
+  // The member's own ranges, ascending. It has none in a distribution round.
   const std::vector<pb::KeyRange>& get_own_ranges() const { return own_ranges_; }
   bool is_lost(std::uint32_t member_index) const;
 
@@ -52,6 +53,11 @@ class RoundMachine {
   const SendMachine& get_sender() const { return sender_; }
   // Returns the ranges to which `read` sends records.
   sort::KeyRangeMessages get_target_ranges(const ChunkRead& read) const;
+
+  // Returns the result of sort::HolderTable::find_holders() for `read`, or nothing unless this is a distribution round.
+  std::vector<std::optional<std::uint32_t>> find_holders(const ChunkRead& read) const;
+  // Of the member's own receiver.
+  std::uint32_t get_completed_step_count() const { return status_.completed_step_count; }
 
   // The next `page_count` pages of the exchange are being sorted. Returns the argument for finish_batch().
   std::uint64_t start_batch(std::size_t page_count);
@@ -79,10 +85,12 @@ class RoundMachine {
   bool has_output() const;
   void count_sorted_steps();
 
+  const InputLayout& input_;
   const pb::RoundSpec& spec_;
   SendMachine sender_;
   pb::RoundUpdate update_;
   std::vector<pb::KeyRange> own_ranges_;
+  std::optional<sort::HolderTable> holder_table_;
   exchange::ExchangeStatus status_;
   pb::RoundProgress::Phase phase_ = pb::RoundProgress::sample;
 

@@ -5,7 +5,9 @@
 #include "util/concurrency/thread_group.h"
 #include "util/concurrency/work_class.h"
 #include "worker/peer_memory.h"
+#include "worker/round/bucket_sender.h"
 #include "worker/round/disk_monitor.h"
+#include "worker/round/piece_receiver.h"
 #include "worker/round/range_builder.h"
 #include "worker/round/rebuild_server.h"
 #include "worker/round/sampler.h"
@@ -17,24 +19,27 @@ namespace {
 exchange::ExchangeOptions make_exchange_options(Round& round) {
   exchange::ExchangeOptions options{
       .round_id = round.spec.round_id(),
-      .member_index = round.spec.member_index(),
+      .member_index = round.get_exchange_index(round.spec.member_index()),
       .page_size = round.settings.page_bytes,
       .receive_page_count = round.settings.receive_page_count,
       .held_page_count = round.settings.held_page_count,
       .failure_timeout = round.get_failure_timeout(),
       .link_bytes_per_second = round.context.hardware.link_bytes_per_second(),
-      .on_change = [&round](const exchange::ExchangeStatus& status) {
+      .on_change = [&round](exchange::ExchangeStatus status) {
+        for (std::uint32_t& index : status.unreachable_member_indexes) index = round.peer_indexes[index];
         round.state.modify([&](RoundState& state) { state.machine.apply_exchange_status(status); });
         round.context.notify();
       }};
   // A link that idles behind a full uplink must not earn larger grants, which would only overflow the uplink's queue.
-  if (const double share = round.spec.uplink_share_bytes_per_second(); share > 0)
+  if (const double share = round.spec.uplink_share_bytes_per_second();
+      share > 0 && round.spec.kind() != pb::merge_round)
     options.link_bytes_per_second = std::min(options.link_bytes_per_second, share);
   options.link_weight = get_job_weight(ScopedWorkClass::get_current().priority);
   // Incarnations identify a connection. A round in the reserve must not share those of the round that runs beside it.
   options.closes_connections = round.context.reserve_bytes > 0;
   const std::uint64_t incarnation_mask = options.closes_connections ? round.spec.round_id() : 0;
-  for (const pb::RoundMember& member : round.spec.members()) {
+  for (const std::uint32_t index : round.peer_indexes) {
+    const pb::RoundMember& member = round.get_member(index);
     options.members.push_back({member.address(), member.incarnation() ^ incarnation_mask});
   }
   if (round.relay_topology) {
@@ -76,23 +81,42 @@ struct Pipeline {
         exchange(*round.context.storage.transport, round.context.storage.arena, make_exchange_options(round), stop),
         parity_accumulator(round.context.storage, *round.context.parity_service, round.spec.parity(),
                            round.settings.parity_row_count, stop),
-        scanner(round, exchange, stop),
-        builder(round, exchange) {}
+        disk_read_bytes(round.state.read(
+            [](const RoundState& state) { return state.machine.get_sender().list_first_read_bytes(); })) {
+    if (round.spec.kind() == pb::merge_round) {
+      auto bucket_sender = std::make_unique<BucketSender>(round, exchange, stop);
+      disk_read_bytes = bucket_sender->list_stored_bytes();
+      sender = std::move(bucket_sender);
+    } else {
+      sender = std::make_unique<Scanner>(round, exchange, stop);
+    }
+    if (round.spec.kind() == pb::distribution_round) {
+      piece_receiver.emplace(round, exchange);
+    } else {
+      builder.emplace(round, exchange);
+    }
+  }
 
   Buffer heap_allowance;
   exchange::Exchange exchange;
   storage::ParityAccumulator parity_accumulator;
-  Scanner scanner;
-  RangeBuilder builder;
+  // What each disk has to read in a round of merge groups.
+  std::vector<double> disk_read_bytes;
+  std::unique_ptr<RecordSender> sender;
+  // Exactly one of these two is present.
+  std::optional<PieceReceiver> piece_receiver;
+  std::optional<RangeBuilder> builder;
 };
 
 class RoundTask final : public Task {
  public:
-  RoundTask(const WorkerContext& context, pb::RoundSpec spec) : round_(context, std::move(spec)) {}
+  RoundTask(const WorkerContext& context, pb::RoundSpec spec, std::shared_ptr<Holder> holder)
+      : round_(context, std::move(spec), std::move(holder)) {}
 
   void run(const std::stop_token& stop) override {
     discard_unfinished_output(round_, stop);
     round_.context.peer_memory->resize(round_.settings.peer_heap_bytes, stop);
+    if (round_.holder) round_.holder->get_store().wait_for_memory(stop);
     if (round_.spec.input_unit_bytes() > 0) {
       round_.rebuilder.emplace(round_.context.storage, round_.input, round_.settings.rebuild, round_.has_run_store,
                                stop);
@@ -102,8 +126,8 @@ class RoundTask final : public Task {
     pipeline_.emplace(round_, stop);
     has_pipeline_ = true;
     ThreadGroup threads(stop);
-    threads.spawn("disk-monitor", std::bind_front(monitor_disks, std::ref(round_)));
-    threads.spawn("scan", [&](const std::stop_token& thread_stop) { pipeline_->scanner.run(thread_stop); });
+    threads.spawn("disk-monitor", std::bind_front(monitor_disks, std::ref(round_), std::ref(*pipeline_->sender)));
+    threads.spawn("scan", [&](const std::stop_token& thread_stop) { pipeline_->sender->run(thread_stop); });
     threads.spawn("build", [&](const std::stop_token& thread_stop) { build_result(thread_stop); });
     threads.join();
     // The parity accumulator serves the other members until the round ends.
@@ -118,14 +142,15 @@ class RoundTask final : public Task {
     round_.state.modify([&](RoundState& state) { state.machine.apply_update(update); });
     if (update.is_truncated()) {
       pipeline_->exchange.close();
-      pipeline_->scanner.end_scan();
+      pipeline_->sender->end_sending();
     }
   }
 
   void fill_report(pb::TaskReport& report, bool is_first_report) override {
     if (!has_pipeline_) return;
     pb::RoundProgress& progress = *report.mutable_round_progress();
-    pipeline_->builder.fill_progress(progress);
+    if (pipeline_->builder) pipeline_->builder->fill_progress(progress);
+    if (pipeline_->piece_receiver) pipeline_->piece_receiver->fill_progress(progress);
     round_.state.modify([&](RoundState& state) {
       state.machine.fill_progress(progress);
       progress.set_work_bytes(progress.work_bytes() + progress.reread_record_count() * round_.spec.record_size());
@@ -138,12 +163,17 @@ class RoundTask final : public Task {
 
  private:
   void build_result(const std::stop_token& stop) {
-    sample_until_ranges_arrive(round_, stop);
-    pipeline_->builder.build(stop);
+    sample_until_ranges_arrive(round_, stop, pipeline_->disk_read_bytes);
+    if (pipeline_->builder) {
+      pipeline_->builder->build(stop);
+    } else {
+      round_.has_run_store = true;
+      pipeline_->piece_receiver->receive(stop);
+    }
     round_.state.wait_and_modify(
         stop, [](const RoundState& state) { return state.machine.has_result(); },
         [&](RoundState& state) {
-          pipeline_->scanner.add_stage_times(state.result.emplace(state.machine.get_result()));
+          pipeline_->sender->add_stage_times(state.result.emplace(state.machine.get_result()));
         });
     round_.context.report_success();
   }
@@ -156,8 +186,10 @@ class RoundTask final : public Task {
 
 }  // namespace
 
-std::unique_ptr<Task> create_round_task(const WorkerContext& context, pb::RoundSpec spec) {
-  return std::make_unique<RoundTask>(context, std::move(spec));
+std::unique_ptr<Task> create_round_task(const WorkerContext& context, pb::RoundSpec spec, const HolderTable& holders) {
+  std::shared_ptr<Holder> holder = holders.find_holder(spec.group().store_id());
+  if (spec.kind() == pb::merge_round && !holder) throw CorruptionError("a merge round names no bucket store");
+  return std::make_unique<RoundTask>(context, std::move(spec), std::move(holder));
 }
 
 }  // namespace pipesort::worker

@@ -44,7 +44,8 @@ pb::DiskScan describe_disk_scan(const io::Disk& disk, double bytes) {
 
 class Sampler {
  public:
-  explicit Sampler(Round& round) : round_(round), member_count_(round.spec.members().size()) {
+  Sampler(Round& round, std::span<const double> disk_read_bytes)
+      : round_(round), disk_read_bytes_(disk_read_bytes), member_count_(round.spec.members().size()) {
     for (std::size_t index = 0; index < round.input.get_file_count(); ++index) {
       if (round.input.get_file(index).record_count() == 0) continue;
       scan_record_count_ += round.input.get_file(index).record_count();
@@ -57,6 +58,11 @@ class Sampler {
   // A `block_count` of zero selects the first stage's.
   pb::SampleSummary sample(std::uint64_t block_count, const std::stop_token& stop) {
     pb::SampleSummary summary;
+    // Earlier rounds have chosen the buckets, and have measured the disks.
+    if (round_.spec.has_group() && !round_.spec.group().needs_sample()) {
+      *summary.mutable_capacity() = measure_capacity();
+      return summary;
+    }
     // A single member needs no splitters, but it needs cuts.
     if (record_count_ > 0 && (member_count_ > 1 || round_.spec.may_reread())) {
       if (block_count == 0) {
@@ -188,7 +194,11 @@ class Sampler {
     pb::MemberCapacity capacity;
     capacity.set_disk_bytes_per_second(estimate_node_rate());
     capacity.set_link_bytes_per_second(round_.context.hardware.link_bytes_per_second());
-    capacity.set_retained_bytes(plan::estimate_retained_bytes(round_.format, round_.settings, round_.shape));
+    if (!round_.spec.has_group()) {
+      capacity.set_retained_bytes(plan::estimate_retained_bytes(round_.format, round_.settings, round_.shape));
+    } else if (round_.holder && round_.spec.kind() == pb::distribution_round) {
+      capacity.set_retained_bytes(round_.holder->get_store().get_free_bytes());
+    }
     capacity.set_has_other_sources(round_.input.has_other_sources());
     capacity.set_scan_bytes(scan_record_count_ * round_.spec.record_size());
     std::vector<double> scan_bytes(disks.get_disk_count());
@@ -196,6 +206,7 @@ class Sampler {
       scan_bytes.at(round_.input.get_disk_index(index)) +=
           static_cast<double>(round_.input.get_file(index).record_count() * round_.spec.record_size());
     }
+    if (round_.spec.has_group()) scan_bytes.assign(disk_read_bytes_.begin(), disk_read_bytes_.end());
     for (std::size_t index = 0; index < scan_bytes.size(); ++index) {
       capacity.set_scan_seconds(std::max(capacity.scan_seconds(), scan_bytes[index] / get_disk_rate(index)));
       if (const io::Disk& disk = disks.get_disk(index); disk.is_usable())
@@ -207,6 +218,7 @@ class Sampler {
   }
 
   Round& round_;
+  const std::span<const double> disk_read_bytes_;
   const std::size_t member_count_;
   // The owned files that are not presorted, as one sequence of record_count_ records.
   std::map<std::uint64_t, std::size_t> file_indexes_by_first_record_;
@@ -221,8 +233,8 @@ class Sampler {
 
 }  // namespace
 
-void sample_until_ranges_arrive(Round& round, const std::stop_token& stop) {
-  Sampler sampler(round);
+void sample_until_ranges_arrive(Round& round, const std::stop_token& stop, std::span<const double> disk_read_bytes) {
+  Sampler sampler(round, disk_read_bytes);
   pb::RoundUpdate update;
   while (update.ranges().empty()) {
     pb::SampleSummary summary = sampler.sample(update.sample_block_count(), stop);

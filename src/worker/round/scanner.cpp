@@ -8,44 +8,28 @@
 namespace pipesort::worker {
 
 Scanner::Scanner(Round& round, exchange::Exchange& exchange, const std::stop_token& stop)
-    : round_(round),
-      exchange_(exchange),
-      loader_(round, stop),
-      page_pool_(exchange.create_send_pool(round.settings.send_page_count, stop)) {}
+    : round_(round), exchange_(exchange), loader_(round, stop), lanes_(round, exchange, stop) {}
 
-void Scanner::run(const std::stop_token& stop) {
-  const std::stop_callback forward_stop(stop, [this] { end_scan(); });
-  try {
-    scan(scan_stop_.get_token());
-  } catch (const CancelledError&) {
-    throw_if_cancelled(stop);
-    if (!scan_stop_.stop_requested()) throw;
-  }
+void Scanner::release_memory() {
   loader_.release_memory();
-  page_pool_.reset();
+  lanes_.release_memory();
 }
 
 void Scanner::add_stage_times(pb::RoundResult& result) const {
   *result.add_stage_times() = loader_.get_stage_time();
   pb::StageTime& partition = *result.add_stage_times();
   partition.set_stage("partition");
-  partition.set_busy_seconds(std::max(0.0, partition_seconds_ - page_wait_seconds_));
+  partition.set_busy_seconds(std::max(0.0, partition_seconds_ - lanes_.get_page_wait_seconds()));
   partition.set_input_wait_seconds(chunk_wait_seconds_);
-  partition.set_output_wait_seconds(page_wait_seconds_);
+  partition.set_output_wait_seconds(lanes_.get_page_wait_seconds());
 }
 
-void Scanner::scan(const std::stop_token& stop) {
-  std::vector<PartitionLane> lanes(round_.settings.partition_thread_count);
+void Scanner::send(const std::stop_token& stop) {
   ThreadGroup threads(stop);
   threads.spawn("load", std::bind_front(&ChunkLoader::run, &loader_));
-  for (PartitionLane& lane : lanes) {
-    const MutexLock lock(lane.mutex);
-    lane.partitioner.emplace(round_.spec.members().size(),
-                             std::bind_front(&Scanner::acquire_page, this, threads.get_stop_token()),
-                             std::bind_front(&exchange::Exchange::send, &exchange_));
+  for (PartitionLane& lane : lanes_.open(threads.get_stop_token()))
     threads.spawn("partition", std::bind_front(&Scanner::partition_chunks, this, std::ref(lane)));
-  }
-  threads.spawn("markers", std::bind_front(&Scanner::send_markers, this, std::span(lanes)));
+  threads.spawn("markers", std::bind_front(&Scanner::send_markers, this));
   threads.join();
 }
 
@@ -55,24 +39,34 @@ void Scanner::partition_chunks(PartitionLane& lane, const std::stop_token& stop)
   while (true) {
     Stopwatch stopwatch;
     std::optional<sort::KeyRangeMessages> new_ranges;
+    std::vector<std::optional<std::uint32_t>> holders;
     std::optional<ScopedBlock> block(std::in_place, Blocker::kChunks);
     const LoadedChunk chunk = round_.state.wait_and_modify(
         stop, [&](const RoundState& state) { return state.machine.is_scanning() && loader_.has_sendable_chunk(state); },
         [&](const RoundState& state) {
           LoadedChunk taken = loader_.take_sendable_chunk(state);
+          exchange_.set_remaining_bytes(state.machine.get_sender().get_remaining_bytes());
           const std::pair steps(taken.read.step, taken.read.cut_step);
           if (std::exchange(table_steps, steps) != steps) new_ranges = state.machine.get_target_ranges(taken.read);
+          holders = state.machine.find_holders(taken.read);
           return taken;
         });
     block.reset();
     chunk_wait_seconds_ += stopwatch.restart();
     if (new_ranges) table.emplace(round_.format, *new_ranges);
+    if (const MutexLock lock(lane.mutex); lane.framer) {
+      const Chunk& records = chunk.read.chunk;
+      lane.framer->start_chunk(round_.input.get_first_ordinal(records),
+                               round_.input.get_file(records.file_index).input_index(), std::move(holders));
+    }
     ChunkOutcome outcome;
     try {
       partition_chunk(chunk, table.value(), lane, outcome);
     } catch (const storage::BadReplicaError& error) {
       round_.bypass_bad_replica(chunk.read.chunk.file_index, error);
     }
+    if (const MutexLock lock(lane.mutex); lane.framer)
+      lane.framer->finish_chunk(lane.partitioner.value(), outcome.tally);
     partition_seconds_ += stopwatch.get_seconds();
     round_.state.modify([&](RoundState& state) { state.machine.get_sender().finish_read(chunk.read, outcome); });
   }
@@ -109,28 +103,14 @@ void Scanner::partition_chunk(const LoadedChunk& chunk, const sort::RangeTable& 
   }
 }
 
-// The analysis cannot follow a container of locks.
-void Scanner::send_markers(std::span<PartitionLane> lanes, const std::stop_token& stop) NO_THREAD_SAFETY_ANALYSIS {
-  for (exchange::Marker marker = 0; marker != exchange::kAllSteps;) {
-    // The lanes are locked first, because taking the marker opens the next step, whose pages could block the flush.
+void Scanner::send_markers(const std::stop_token& stop) {
+  const auto take_marker = [this] {
+    return round_.state.modify([](RoundState& state) { return state.machine.get_sender().take_marker(); });
+  };
+  do {
     round_.state.wait(stop, [](const RoundState& state) { return state.machine.get_sender().has_marker(); });
-    std::list<MutexLock> locks;
-    for (PartitionLane& lane : lanes) locks.emplace_back(lane.mutex);
-    marker = round_.state.modify([](RoundState& state) { return state.machine.get_sender().take_marker(); });
-    for (PartitionLane& lane : lanes) lane.partitioner->flush();
-    exchange_.send_marker(marker);
-    round_.context.notify();
-  }
-  end_scan();
-}
-
-Buffer Scanner::acquire_page(const std::stop_token& stop) {
-  if (Buffer page = page_pool_->try_acquire()) return page;
-  const ScopedBlock block(Blocker::kGrants);
-  const Stopwatch stopwatch;
-  Buffer page = page_pool_->acquire(stop);
-  page_wait_seconds_ += stopwatch.get_seconds();
-  return page;
+  } while (lanes_.send_marker(take_marker) != exchange::kAllSteps);
+  end_sending();
 }
 
 }  // namespace pipesort::worker

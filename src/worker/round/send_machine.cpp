@@ -201,6 +201,19 @@ std::uint64_t SendMachine::get_upcoming_read_bytes(std::size_t disk_index) const
   return queue_.get_queued_bytes(disk_index, lead_step_count_ > 0 ? open_step_ + lead_step_count_ + 1 : UINT32_MAX);
 }
 
+std::uint64_t SendMachine::get_remaining_bytes() const {
+  std::uint64_t bytes = queue_.count_share_records() * input_.get_spec().record_size();
+  for (std::size_t index = 0; index < disks_.size(); ++index) bytes += queue_.get_queued_bytes(index, marker_);
+  return bytes;
+}
+
+std::vector<double> SendMachine::list_first_read_bytes() const {
+  std::vector<double> bytes(disks_.size());
+  for (std::size_t index = 0; index < bytes.size(); ++index)
+    bytes[index] = static_cast<double>(queue_.get_first_read_bytes(index));
+  return bytes;
+}
+
 void SendMachine::fill_progress(pb::RoundProgress& progress) const {
   progress.set_scanned_record_count(tally_.record_count);
   progress.set_reread_record_count(late_record_count_);

@@ -78,6 +78,10 @@ class SendMachine {
   // disks should finish together. With lead steps they are only the reads in those, because the disks with the most to
   // read change every few steps.
   std::uint64_t get_upcoming_read_bytes(std::size_t disk_index) const;
+  // Returns the bytes of the reads that are due before the next marker, and have not started.
+  std::uint64_t get_remaining_bytes() const;
+  // Returns, for each disk, the bytes of the first reads that it has not started.
+  std::vector<double> list_first_read_bytes() const;
   void fill_progress(pb::RoundProgress& progress) const;
   void fill_result(pb::RoundResult& result) const;
 

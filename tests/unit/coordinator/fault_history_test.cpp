@@ -67,7 +67,7 @@ class FaultHistoryTest : public testing::TestWithParam<pb::ExchangeRoute> {};
 
 INSTANTIATE_TEST_SUITE_P(FaultHistory, FaultHistoryTest,
                          testing::Values(pb::ExchangeRoute::direct, pb::ExchangeRoute::two_hop,
-                                         pb::ExchangeRoute::deferred),
+                                         pb::ExchangeRoute::deferred, pb::ExchangeRoute::grouped),
                          [](const auto& info) { return pb::ExchangeRoute_Name(info.param); });
 
 TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
@@ -78,6 +78,10 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
   if (seed_count < kDefaultSeedCount) return;
   for (const char* kind : {"range_truncated", "second_read_fetched", "presorted_read", "presorted_read_fetched"}) {
     EXPECT_TRUE(counters[kind] > 0 || GetParam() != pb::ExchangeRoute::deferred) << kind;
+  }
+  for (const char* kind : {"range_truncated", "buckets_lost", "buckets_discarded", "piece_incomplete",
+                           "incomplete_record_dropped", "several_groups"}) {
+    EXPECT_TRUE(counters[kind] > 0 || GetParam() != pb::ExchangeRoute::grouped) << kind;
   }
   for (const char* kind : {"bad_replica",
                            "commit_interrupted",

@@ -6,6 +6,8 @@
 
 #include "coordinator/leader/coordinator.h"
 #include "coordinator/simulation/world.h"
+#include "sort/partition/holder_table.h"
+#include "sort/partition/slice_map.h"
 #include "storage/parity/topology.h"
 #include "util/clock.h"
 
@@ -15,13 +17,16 @@ namespace {
 constexpr std::uint32_t kWorkerCount = 1000;
 constexpr int kScaleDiskCount = 4;
 
-// The submission, the admission, the ranges, the end of the round and the publication.
-constexpr std::size_t kSortCommitCount = 5;
+// The submission, the admission and the publication.
+constexpr std::size_t kJobCommitCount = 3;
+// The ranges and the end of the round.
+constexpr std::size_t kRoundCommitCount = 2;
 
 struct ScaleCase {
   std::uint64_t record_count;
   std::uint64_t stripe_record_count;
   std::uint64_t memory_bytes;
+  pb::ExchangeRoute route = pb::ExchangeRoute::direct;
 };
 
 // Answers the coordinator for kWorkerCount workers with metadata only. Each record has the checksum 1, and keys are
@@ -50,11 +55,17 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
     for (const pb::TaskSpec& spec : message.start_tasks()) {
       if (spec.has_round()) {
         start_round(connection, spec.task_id(), spec.round());
-      } else {
+      } else if (spec.has_dataset()) {
         run_dataset_task(connection, spec.task_id(), spec.dataset());
       }
     }
-    for (const pb::TaskUpdate& update : message.update_tasks()) finish_round(connection, update);
+    for (const pb::TaskUpdate& update : message.update_tasks()) {
+      if (members_.at(connection).spec.kind() == pb::distribution_round) {
+        finish_distribution(connection, update);
+      } else {
+        finish_round(connection, update);
+      }
+    }
   }
 
   void register_workers() {
@@ -106,10 +117,11 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
   static constexpr std::uint64_t kQuantileCount = 2000;
 
   struct MemberState {
-    std::vector<pb::OutputCandidate> candidates;
-    std::uint64_t scanned_count = 0;
+    pb::RoundSpec spec;
     std::uint64_t scan_coverage = 0;
   };
+
+  static std::uint64_t get_records_per_worker() { return GetParam().record_count / kWorkerCount; }
 
   static pb::Tally make_tally(std::uint64_t record_count) {
     return record::Tally{.record_count = record_count, .checksum = record_count}.to_message();
@@ -171,16 +183,17 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
   }
 
   void start_round(ConnectionId connection, std::uint64_t task_id, const pb::RoundSpec& spec) {
-    MemberState& member = members_[connection] = {{spec.output_candidates().begin(), spec.output_candidates().end()}};
+    MemberState& member = members_[connection] = {.spec = spec};
     if (topologies_.size() < spec.parity().layout_count()) parity_plan_ = spec.parity();
     while (topologies_.size() < parity_plan_.layout_count()) topologies_.emplace_back(parity_plan_, topologies_.size());
+    std::uint64_t scanned_count = 0;
     for (const pb::InputFile& file : spec.input_files()) {
-      member.scanned_count += file.record_count();
+      scanned_count += file.record_count();
       for (const std::uint64_t ordinal : file.stripe_first_ordinals()) {
         member.scan_coverage += record::get_ordinal_coverage(ordinal, file.stripe_record_count());
       }
     }
-    EXPECT_EQ(member.scanned_count, GetParam().record_count / kWorkerCount);
+    EXPECT_EQ(scanned_count, spec.kind() == pb::merge_round ? 0 : get_records_per_worker());
     replies_.emplace_back(connection, [task_id, connection] {
       pb::TaskReport report = make_report(task_id, pb::TaskReport::running);
       pb::SampleSummary& sample = *report.mutable_sample();
@@ -205,15 +218,15 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
 
   pb::Partition make_partition(const MemberState& member) {
     pb::Partition partition;
-    *partition.mutable_tally() = make_tally(member.scanned_count);
+    *partition.mutable_tally() = make_tally(get_records_per_worker());
     partition.set_stripe_record_count(GetParam().stripe_record_count);
-    const std::uint64_t stripe_count = member.scanned_count / GetParam().stripe_record_count;
+    const std::uint64_t stripe_count = get_records_per_worker() / GetParam().stripe_record_count;
     const std::uint64_t segment_count = std::max(1U, parity_plan_.segment_count());
     for (std::uint64_t index = 0; index < stripe_count; ++index) {
       const auto file_index =
           static_cast<int>(index * segment_count / stripe_count * kScaleDiskCount + index % kScaleDiskCount);
       while (partition.files_size() <= file_index)
-        add_file(member.candidates[partition.files_size() % kScaleDiskCount], partition);
+        add_file(member.spec.output_candidates(partition.files_size() % kScaleDiskCount), partition);
       partition.add_stripe_file_indexes(file_index);
       pb::DataFile& file = *partition.mutable_files(file_index);
       file.set_record_count(file.record_count() + GetParam().stripe_record_count);
@@ -221,8 +234,49 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
     return partition;
   }
 
+  void finish_distribution(ConnectionId connection, const pb::TaskUpdate& update) {
+    const pb::RoundSpec& spec = members_.at(connection).spec;
+    const sort::HolderTable holders(spec, update.round().holder_bytes());
+    for (const std::uint32_t slice_index : spec.group().slice_indexes()) {
+      for (const std::optional<std::uint32_t> index : holders.find_holders(slice_index))
+        held_slices_[index.value()].push_back(slice_index);
+    }
+    pb::HeldPieces pieces;
+    pieces.set_round_id(spec.round_id());
+    const auto& ranges = update.round().bucket_ranges();
+    for (const pb::BucketRange& range : ranges) {
+      pieces.mutable_bucket_record_counts()->Resize(pieces.bucket_record_counts_size() + range.cuts_size() + 1,
+                                                    get_records_per_worker() / (range.cuts_size() + 1) / ranges.size());
+    }
+    replies_.emplace_back(connection, std::bind_front(&ScaleTest::make_holder_report, this, spec, pieces));
+    replies_.emplace_back(connection, [task_id = update.task_id()] {
+      pb::TaskReport report = make_report(task_id, pb::TaskReport::succeeded);
+      report.mutable_round_result();
+      return report;
+    });
+  }
+
+  pb::TaskReport make_holder_report(const pb::RoundSpec& spec, pb::HeldPieces pieces) {
+    const sort::SliceMap slices(spec.group().slices());
+    std::uint64_t record_count = 0;
+    std::vector<std::uint32_t> slice_indexes = std::move(held_slices_[spec.member_index()]);
+    std::ranges::sort(slice_indexes);
+    slice_indexes.erase(std::ranges::unique(slice_indexes).begin(), slice_indexes.end());
+    for (const std::uint32_t slice_index : slice_indexes) {
+      pieces.add_slice_indexes(slice_index);
+      record_count += slices.count_records(slice_index);
+    }
+    (*pieces.mutable_input_scan_tallies())[0] = make_tally(record_count);
+    // Only the sum over a group is checked.
+    if (slice_indexes.at(0) == 0) pieces.set_scan_coverage(record::get_ordinal_coverage(0, GetParam().record_count));
+    pb::TaskReport report = make_report(spec.group().store_id(), pb::TaskReport::running);
+    *report.mutable_holder()->add_rounds() = std::move(pieces);
+    return report;
+  }
+
   void finish_round(ConnectionId connection, const pb::TaskUpdate& update) {
     const pb::KeyRange& range = update.round().ranges(static_cast<int>(connection - 1));
+    EXPECT_EQ(range.member_index(), connection - 1);
     const std::string first_key = std::max(range.lower(), std::string(1, '\0'));
     replies_.emplace_back(connection, [this, connection, range, first_key, task_id = update.task_id()] {
       const MemberState& member = members_.at(connection);
@@ -236,7 +290,8 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
       finished.set_last_sort_key(first_key);
       finished.mutable_partition()->mutable_first_key()->assign(first_key).resize(10);
       finished.mutable_partition()->set_last_key(finished.partition().first_key());
-      *result.mutable_scan_tally() = make_tally(member.scanned_count);
+      if (member.spec.kind() == pb::merge_round) return report;
+      *result.mutable_scan_tally() = make_tally(get_records_per_worker());
       (*result.mutable_input_scan_tallies())[0] = result.scan_tally();
       result.set_scan_coverage(member.scan_coverage);
       return report;
@@ -245,6 +300,8 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
 
   std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is repeatable.
   std::map<ConnectionId, MemberState> members_;
+  // By member index.
+  std::map<std::uint32_t, std::vector<std::uint32_t>> held_slices_;
   pb::ParityPlan parity_plan_;
   std::vector<storage::ParityTopology> topologies_;
   // By holder index and layout index, and then by the sender's index.
@@ -263,13 +320,15 @@ TEST_P(ScaleTest, MessagesAreLinearAndReplicasEven) {
   request.mutable_sort()->set_input("input");
   request.mutable_sort()->set_output("output");
   request.mutable_sort()->set_replica_count(2);
+  request.mutable_sort()->set_exchange_route(GetParam().route);
   const pb::JobStatus status = run_job(request);
   ASSERT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
   EXPECT_EQ(status.record_count(), GetParam().record_count);
   EXPECT_EQ(status.nodes_size(), kWorkerCount);
-  EXPECT_LE(message_count_, 6 * kWorkerCount);
-  EXPECT_LE(max_message_bytes_, 128 * kKiB);
-  EXPECT_EQ(commit_count_, kSortCommitCount);
+  const std::size_t round_count = GetParam().route == pb::ExchangeRoute::grouped ? 2 : 1;
+  EXPECT_LE(message_count_, 6 * round_count * kWorkerCount);
+  EXPECT_LE(max_message_bytes_, 128 * round_count * kKiB);
+  EXPECT_EQ(commit_count_, kJobCommitCount + round_count * kRoundCommitCount);
   for (const auto& [key, value] : entries_) {
     if (key.starts_with("dataset/")) fmt::print("manifest_bytes={}\n", value.size());
   }
@@ -305,7 +364,7 @@ TEST_P(ParityScaleTest, ParityAddsOneTaskPerWorkerAndABoundedManifest) {
   EXPECT_FALSE(status.counters().contains("parity_encoded"));
   EXPECT_LE(message_count_, 8 * kWorkerCount);
   EXPECT_LE(max_message_bytes_, 128 * kKiB);
-  EXPECT_EQ(commit_count_, kSortCommitCount);
+  EXPECT_EQ(commit_count_, kJobCommitCount + kRoundCommitCount);
   EXPECT_EQ(coordinator_->list_datasets().datasets(1).tolerated_loss_count(), 2);
   const pb::Manifest manifest = coordinator_->get_manifest("output");
   fmt::print("manifest_bytes={} unit_record_count={}\n", manifest.ByteSizeLong(),
@@ -319,7 +378,8 @@ INSTANTIATE_TEST_SUITE_P(ThousandWorkers, ParityScaleTest,
 // 2 TB on small nodes with stripes of 1 MB, and 400 TB on large nodes with stripes of 62.5 MB.
 INSTANTIATE_TEST_SUITE_P(ThousandWorkers, ScaleTest,
                          testing::Values(ScaleCase{20'000'000'000, 10'000, 256 * kMiB},
-                                         ScaleCase{4'000'000'000'000, 625'000, 64 * kGiB}));
+                                         ScaleCase{4'000'000'000'000, 625'000, 64 * kGiB},
+                                         ScaleCase{4'000'000'000'000, 625'000, 64 * kGiB, pb::ExchangeRoute::grouped}));
 
 }  // namespace
 }  // namespace pipesort::coordinator::simulation

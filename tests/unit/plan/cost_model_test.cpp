@@ -234,6 +234,8 @@ TEST(CostModelTest, ChoosesTheFastestRouteAtEveryRatioOfDataToMemory) {
     Cluster cluster(profile.name, static_cast<std::size_t>(draw_between(5, 60)));
     const double memory_bytes = static_cast<double>(profile.memory_bytes * cluster.nodes.size());
     cluster.shape.record_count = static_cast<std::uint64_t>(draw_between(0.3, 30) * memory_bytes / 100);
+    // Merge groups are also chosen for what they save after a fault.
+    cluster.shape.may_use_groups = false;
     if (random() % 2 == 0) cluster.add_parity();
     // A recovery round.
     if (random() % 2 == 0) cluster.shape.sorted_fraction = 1.0025 - draw_between(0.01, 1);

@@ -78,7 +78,7 @@ TEST_P(SamplerTest, ReportsASlowDiskAlthoughTheArenaLacksItsEarlyBuffers) {
   const std::size_t buffer_count = round.settings.chunk_buffers_per_disk + GetParam();
   round.state.wait({}, [&](const RoundState& state) { return state.read_counts[0] == buffer_count; });
   previous_round_memory = {};
-  threads.spawn("sample", std::bind_front(sample_until_ranges_arrive, std::ref(round)));
+  threads.spawn("sample", [&](const std::stop_token& stop) { sample_until_ranges_arrive(round, stop); });
 
   EXPECT_EQ(is_reported.wait_for(std::chrono::seconds(60)), std::future_status::ready);
 }

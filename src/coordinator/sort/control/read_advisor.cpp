@@ -128,6 +128,9 @@ void ReadAdvisor::compare_disks() {
   const pb::RereadPlan& reread = plan_.reread();
   advice.set_scan_seconds(input_seconds *
                           (reread.has_presorted_input() ? 1 - parameters_.shape.presorted_fraction : 1));
+  // A slow disk gets no buckets, so it can read for as long as the others read and spill.
+  if (plan_.kind() == pb::distribution_round)
+    advice.set_scan_seconds(plan_.scanned_fraction() * std::max(input_seconds, plan_.predicted_scan_seconds()));
   advice.set_step_seconds(input_seconds * reread.step_fraction() * (1 + reread.output_disk_factor()));
 }
 

@@ -17,7 +17,7 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
       plan_(*progress.mutable_round()),
       members_(parameters, context.get_workers(), plan_),
       read_advisor_(parameters, context.get_workers(), plan_, members_),
-      tasks_(context, parameters, plan_, members_, read_advisor_,
+      tasks_(context, parameters, progress, members_, read_advisor_,
              [this, &breakdown, on_change](std::uint32_t index, const pb::TaskReport& report) {
                breakdown.add_report(index, report);
                handle_report(index, report);
@@ -27,11 +27,14 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
       fault_detector_(context, parameters, progress, members_),
       parity_(context, progress, members_, on_change) {}
 
-void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission) {
+void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission,
+                            std::unique_ptr<GroupedRound> groups) {
+  groups_ = std::move(groups);
   plan_.set_round_id(context_.generate_id());
   plan_.set_predicted_scan_seconds(plan::get_scan_seconds(admission.model.prediction));
-  pb::RoundSpec spec = make_round_spec(context_, parameters_, progress_, admission);
-  plan_.set_max_output_record_count(spec.max_output_record_count());
+  plan_.set_predicted_merge_seconds(plan::get_phase(admission.model.prediction, "merge").seconds());
+  plan_.set_max_output_record_count(admission.max_output_record_count);
+  pb::RoundSpec spec = make_round_spec(context_, parameters_, progress_, admission, groups_.get());
   spec.mutable_unfinished_ranges()->Add(unfinished_ranges.begin(), unfinished_ranges.end());
   parity_.plan_parity(parameters_.shape, spec);
   if (const auto& group_indexes = spec.relay_group_indexes(); !group_indexes.empty()) {
@@ -39,7 +42,7 @@ void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, 
                                                        group_indexes.size(), std::ranges::max(group_indexes) + 1));
   }
   read_advisor_.update_advice();
-  tasks_.start(std::move(spec), list_worker_outputs(progress_));
+  tasks_.start(std::move(spec), groups_.get());
 }
 
 void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& report) {
@@ -90,7 +93,7 @@ void RoundController::check_range_overflow(std::uint32_t index) {
 }
 
 void RoundController::select_ranges() {
-  switch (range_selector_.select_ranges(tasks_.get_spec(), context_.get_workers())) {
+  switch (range_selector_.select_ranges(tasks_.get_spec(), context_.get_workers(), groups_.get())) {
     case RangeSelector::Outcome::kSampleExtended:
       context_.add_event("sample_extended",
                          fmt::format("each member samples block_count={}", range_selector_.get_block_count()));
@@ -106,6 +109,7 @@ void RoundController::select_ranges() {
                                        100 * parameters_.shape.presorted_fraction));
       }
       progress_.set_round_count(progress_.round_count() + 1);
+      if (plan_.is_continuation()) progress_.set_continued_round_count(progress_.continued_round_count() + 1);
       context_.commit_progress(progress_);
       read_advisor_.update_advice();
       read_advisor_.mark_sent(context_.get_seconds());
@@ -140,8 +144,8 @@ void RoundController::advise_members() {
 }
 
 void RoundController::offload_output() {
-  // Consumers expect such a partition on one worker.
-  if (parameters_.partition_control.is_active()) return;
+  // Consumers expect such a partition on one worker. Merge groups weigh their ranges by the disks' rates instead.
+  if (parameters_.partition_control.is_active() || plan_.kind() != pb::direct_round) return;
   // An offload affects only the speed, so its changes are not committed.
   for (const LaggingMember& member : offload_controller_.adjust_offloads(
            members_, context_.get_workers(), parameters_.shape, context_.get_seconds(), plan_)) {
@@ -159,6 +163,14 @@ void RoundController::remove_faulty_members() {
   truncate();
 }
 
+void RoundController::end_early() {
+  if (!has_ranges()) {
+    is_aborted_ = true;
+  } else if (!plan_.is_truncated()) {
+    truncate();
+  }
+}
+
 void RoundController::suspend() {
   is_suspended_ = !has_ranges();
   if (!has_ranges() || plan_.is_truncated()) return;
@@ -168,8 +180,10 @@ void RoundController::suspend() {
 
 void RoundController::truncate() {
   if (const std::size_t count = members_.count_unsealed_members(); count > 0 && !plan_.is_truncated()) {
-    context_.add_event("round_truncated",
-                       fmt::format("member_count={} end their output at their last complete cut", count));
+    context_.add_event("round_truncated", fmt::format("member_count={} {}", count,
+                                                      plan_.kind() == pb::distribution_round
+                                                          ? "keep their complete pieces"
+                                                          : "end their output at their last complete cut"));
   }
   plan_.set_is_truncated(true);
   context_.commit_progress(progress_);

@@ -1,14 +1,15 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "coordinator/sort/breakdown/breakdown_recorder.h"
 #include "coordinator/sort/control/fault_detector.h"
 #include "coordinator/sort/control/offload.h"
+#include "coordinator/sort/control/range_selector.h"
 #include "coordinator/sort/control/round_parity.h"
 #include "coordinator/sort/control/round_tasks.h"
-#include "coordinator/sort/range_selector.h"
 
 namespace pipesort::coordinator {
 
@@ -21,13 +22,16 @@ class RoundController {
   RoundController(ResumableJobContext& context, const SortParameters& parameters, pb::SortProgress& progress,
                   BreakdownRecorder& breakdown, const std::function<void()>& on_change);
 
-  // Starts a plan that has no ranges yet.
-  void start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission);
+  // Starts a plan that has no ranges yet. `groups` is null for a direct round.
+  void start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission,
+             std::unique_ptr<GroupedRound> groups);
   // Takes over the tasks of a plan that an earlier leader has committed.
   void resume() { tasks_.resume(); }
   void handle_tick();
   // Ends the exchange of a round that has ranges. Each member finishes what lies below its last complete cut.
   void truncate();
+  // Truncates the round, or aborts it if it has no ranges.
+  void end_early();
   // Ends the round early for another job.
   void suspend();
   // The owner releases these tasks. Destruction does not, because a new leader may continue them.
@@ -56,6 +60,7 @@ class RoundController {
   const SortParameters& parameters_;
   pb::SortProgress& progress_;
   pb::RoundPlan& plan_;
+  std::unique_ptr<GroupedRound> groups_;
   RoundMembers members_;
   ReadAdvisor read_advisor_;
   RoundTasks tasks_;

@@ -24,6 +24,7 @@ void RoundParity::plan_parity(const plan::SortShape& shape, pb::RoundSpec& spec)
     progress_.set_parity_unit_record_count(
         plan::choose_parity_unit_record_count(hardware, shape.record_count, shape.record_size));
   }
+  if (spec.kind() == pb::distribution_round) return;
   const bool is_rack_local = progress_.round().is_rack_local();
   if (is_rack_local) context_.add_event("parity_inside_racks", "the uplinks would delay the sort");
   pb::ParityPlan& plan = *spec.mutable_parity() =

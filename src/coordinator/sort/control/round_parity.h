@@ -16,7 +16,7 @@ class RoundParity {
   RoundParity(JobContext& context, pb::SortProgress& progress, const RoundMembers& members,
               std::function<void()> on_change);
 
-  // Adds the plan to `spec`. The first round also chooses the size of the units.
+  // Adds the plan to `spec`, unless the round has no output. The first round also chooses the size of the units.
   void plan_parity(const plan::SortShape& shape, pb::RoundSpec& spec);
 
   // Makes the accumulators sync their files, once every active member has reported its result.

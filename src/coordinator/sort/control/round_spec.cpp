@@ -32,7 +32,8 @@ double estimate_range_fraction(const SortParameters& parameters, const pb::SortP
 }  // namespace
 
 pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters& parameters,
-                              const pb::SortProgress& progress, const SortAdmission& admission) {
+                              const pb::SortProgress& progress, const SortAdmission& admission,
+                              const GroupedRound* groups) {
   const pb::RoundPlan& plan = progress.round();
   pb::RoundSpec spec;
   spec.set_round_id(plan.round_id());
@@ -64,6 +65,7 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
     if (!input.manifest->parity_groups().empty())
       dataset.set_unit_record_count(input.manifest->header().parity_unit_record_count());
   }
+  if (groups != nullptr) groups->fill_common_spec(find_min_memory_bytes(plan, context.get_workers()), spec);
   return spec;
 }
 

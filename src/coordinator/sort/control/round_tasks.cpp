@@ -8,17 +8,19 @@
 
 namespace pipesort::coordinator {
 
-RoundTasks::RoundTasks(ResumableJobContext& context, const SortParameters& parameters, const pb::RoundPlan& plan,
+RoundTasks::RoundTasks(ResumableJobContext& context, const SortParameters& parameters, const pb::SortProgress& progress,
                        const RoundMembers& members, const ReadAdvisor& advisor, ReportCallback on_report)
     : context_(context),
       parameters_(parameters),
-      plan_(plan),
+      progress_(progress),
+      plan_(progress.round()),
       members_(members),
       advisor_(advisor),
       on_report_(std::move(on_report)) {}
 
-void RoundTasks::start(pb::RoundSpec spec, std::map<std::string, WorkerOutput> worker_outputs) {
-  worker_outputs_ = std::move(worker_outputs);
+void RoundTasks::start(pb::RoundSpec spec, const GroupedRound* groups) {
+  groups_ = groups;
+  worker_outputs_ = list_worker_outputs(progress_);
   spec_.set_job_id(context_.get_job_id());
   *spec_.mutable_round() = std::move(spec);
   *spec_.mutable_round()->mutable_read_advice() = advisor_.get_common_advice();
@@ -67,16 +69,27 @@ pb::TaskSpec& RoundTasks::build_spec(std::uint32_t index) {
   spec.mutable_output_candidates()->Assign(output_candidates_[index].begin(), output_candidates_[index].end());
   // A member without a range writes nothing, but its writer needs a candidate.
   if (spec.output_candidates().empty()) spec.add_output_candidates()->add_targets()->set_member_index(index);
+  if (groups_ != nullptr) groups_->fill_member_spec(spec);
   return spec_;
 }
 
-pb::RoundUpdate& RoundTasks::build_update(std::uint32_t index) {
-  if (update_.ranges().empty()) {
+pb::RoundUpdate& RoundTasks::get_range_update(std::uint32_t index) {
+  if (plan_.kind() == pb::direct_round || plan_.ranges().empty()) {
+    if (!update_.ranges().empty()) return update_;
     *update_.mutable_ranges() = plan_.ranges();
     *update_.mutable_reread() = plan_.reread();
+    return update_;
   }
+  const pb::RoundMember& member = plan_.members(static_cast<int>(index));
+  const auto group_index = member.has_group_index() ? std::optional(member.group_index()) : std::nullopt;
+  pb::RoundUpdate& update = group_updates_[group_index];
+  if (update.ranges().empty()) update = make_group_update(progress_, group_index);
+  return update;
+}
+
+pb::RoundUpdate& RoundTasks::build_update(std::uint32_t index) {
   const pb::RoundProgress& progress = members_.get_progress(index);
-  pb::RoundUpdate& update = progress.phase() > pb::RoundProgress::sample ? short_update_ : update_;
+  pb::RoundUpdate& update = progress.phase() > pb::RoundProgress::sample ? short_update_ : get_range_update(index);
   *update.mutable_lost_member_indexes() = plan_.lost_member_indexes();
   update.set_is_truncated(plan_.is_truncated());
   const auto offload = plan_.offloads().find(index);

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "coordinator/core/resumable_job_context.h"
 #include "coordinator/sort/control/read_advisor.h"
 #include "coordinator/sort/finished_output.h"
+#include "coordinator/sort/groups/grouped_round.h"
 #include "coordinator/sort/rebuilt_input.h"
 
 namespace pipesort::coordinator {
@@ -16,11 +18,11 @@ class RoundTasks {
   using ReportCallback = std::function<void(std::uint32_t member_index, const pb::TaskReport&)>;
 
   // `on_report` may destroy the object. The references must outlive it.
-  RoundTasks(ResumableJobContext& context, const SortParameters& parameters, const pb::RoundPlan& plan,
+  RoundTasks(ResumableJobContext& context, const SortParameters& parameters, const pb::SortProgress& progress,
              const RoundMembers& members, const ReadAdvisor& advisor, ReportCallback on_report);
 
-  // `spec` has the fields that all members share.
-  void start(pb::RoundSpec spec, std::map<std::string, WorkerOutput> worker_outputs);
+  // `spec` has the fields that all members share. `groups` is null in a direct round, and must outlive the object.
+  void start(pb::RoundSpec spec, const GroupedRound* groups);
   // Takes over the tasks that an earlier leader has started.
   void resume();
   // Empty after resume().
@@ -40,20 +42,25 @@ class RoundTasks {
   // These set the member's own fields in spec_ and update_.
   pb::TaskSpec& build_spec(std::uint32_t index);
   pb::RoundUpdate& build_update(std::uint32_t index);
+  pb::RoundUpdate& get_range_update(std::uint32_t index);
   pb::RebuildSources extract_parity_groups(std::uint32_t index) const;
 
   ResumableJobContext& context_;
   const SortParameters& parameters_;
+  const pb::SortProgress& progress_;
   const pb::RoundPlan& plan_;
   const RoundMembers& members_;
   const ReadAdvisor& advisor_;
   const ReportCallback on_report_;
+  const GroupedRound* groups_ = nullptr;
   std::map<std::string, WorkerOutput> worker_outputs_;
   // By member index.
   std::vector<std::vector<pb::OutputCandidate>> output_candidates_;
   // Reused for all members, because copying the lists of members and ranges for each takes quadratic time.
   pb::TaskSpec spec_;
   pb::RoundUpdate update_;
+  // Instead of update_, once a round of merge groups has ranges. By group index.
+  std::map<std::optional<std::uint32_t>, pb::RoundUpdate> group_updates_;
   // For a member that has the ranges.
   pb::RoundUpdate short_update_;
   ShareReads share_reads_;

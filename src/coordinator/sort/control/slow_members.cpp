@@ -145,7 +145,10 @@ double SlowMemberDetector::get_scanned_fraction() const {
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
     record_count += static_cast<double>(members_.get_progress(index).scanned_record_count());
   }
-  return std::min(1.0, record_count / static_cast<double>(parameters_.shape.record_count));
+  // Merge groups have the rest in their buckets.
+  const double held_fraction =
+      progress_.round().kind() == pb::direct_round ? 0 : 1 - progress_.round().scanned_fraction();
+  return std::min(1.0, held_fraction + record_count / static_cast<double>(parameters_.shape.record_count));
 }
 
 double SlowMemberDetector::find_min_uplink_rate() const {
@@ -187,16 +190,21 @@ bool SlowMemberDetector::is_removal_faster(std::uint32_t index, const pb::Slowne
       .exchange = progress.scheduled_merged_fraction(),
       .run_read = get_spilled_bytes(progress, shape.record_size) / std::max(1.0, costs.spill().disk_bytes()),
       .output = 1};
+  const pb::RoundPlan& round = progress_.round();
+  const bool has_groups = round.kind() != pb::direct_round;
+  const double merge_seconds = has_groups ? round.predicted_merge_seconds() : plan::predict_time(costs, merge).seconds;
   const auto is_faster = [&](bool is_irreplaceable) {
     return plan::is_removal_faster(
-        shape, {.slowness = slowness,
-                .member_count = member_count,
-                .scan_seconds = predict_scan_seconds(),
-                .merge_seconds = plan::predict_time(costs, merge).seconds * share_count / std::max(1.0, range_count),
-                .scanned_fraction = get_scanned_fraction(),
-                .unreceived_fraction = get_rest(progress.received_record_count()),
-                .unmerged_fraction = get_rest(progress.output_record_count()),
-                .has_irreplaceable_input = is_irreplaceable});
+        shape,
+        {.slowness = slowness,
+         .member_count = member_count,
+         .scan_seconds = predict_scan_seconds(),
+         .merge_seconds = merge_seconds * share_count / std::max(1.0, range_count),
+         .scanned_fraction = get_scanned_fraction(),
+         .unreceived_fraction = get_rest(round.kind() == pb::distribution_round ? 0 : progress.received_record_count()),
+         .unmerged_fraction = get_rest(progress.output_record_count()),
+         .has_irreplaceable_input = is_irreplaceable,
+         .group_size = has_groups ? member_count / progress_.buckets().group_sizes_size() : 0});
   };
   // has_irreplaceable_input() visits all parity groups, so it is called only if its result matters.
   const bool is_faster_if_replaceable = is_faster(false);

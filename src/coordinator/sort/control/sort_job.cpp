@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "coordinator/sort/avoided_workers.h"
+#include "coordinator/sort/round_limit.h"
 #include "coordinator/sort/sort_progress.h"
 #include "coordinator/sort/unique_keys.h"
 #include "sort/partition/key_range.h"
@@ -15,11 +16,20 @@ namespace {
 
 // A round that is aborted while it samples costs little, so the limit for those is higher by this factor.
 constexpr std::uint32_t kAbortedRoundsPerRound = 4;
+// After so many direct rounds without progress, a sort goes on with merge groups. In a smaller cluster, each fault
+// would still cost those a large part of their work.
+constexpr std::uint32_t kMaxStalledDirectRoundCount = 2;
+constexpr std::size_t kMinStalledSortMemberCount = 6;
 
 SortParameters resolve_parameters(const pb::SortRequest& request, const JobContext& context,
                                   const pb::SortProgress& progress) {
   return resolve_sort_parameters(request, std::bind_front(&JobContext::get_input, &context), context.get_workers(),
                                  progress, context.find_replaced_dataset());
+}
+
+pb::RoundBreakdown::Kind get_breakdown_kind(pb::RoundKind kind) {
+  if (kind == pb::direct_round) return pb::RoundBreakdown::direct;
+  return kind == pb::merge_round ? pb::RoundBreakdown::merge : pb::RoundBreakdown::distribution;
 }
 
 std::set<std::string> list_evicted_workers(const pb::SortProgress& progress, const WorkerMap& workers) {
@@ -45,10 +55,11 @@ void SortJob::start() {
     *progress_.add_finished_ranges()->mutable_range() = sort::make_key_range("", "");
     progress_.mutable_input_tally();
   }
+  holders_.resume();
   if (progress_.has_round()) {
     context_.add_event("round_resumed", fmt::format("round {} continues", progress_.round_count()));
     create_round();
-    forecast_.start_round(round_->get_members(), std::nullopt);
+    if (!group_forecast_) forecast_.start_round(round_->get_members(), std::nullopt);
     breakdown_.resume_round(round_->get_members());
     round_->resume();
   } else {
@@ -66,17 +77,36 @@ pb::Prediction SortJob::predict_time() const {
 void SortJob::create_round() {
   round_ = std::make_unique<RoundController>(context_, parameters_, progress_, breakdown_,
                                              [this] { handle_round_change(); });
+  if (progress_.round().kind() != pb::direct_round)
+    group_forecast_.emplace(context_, parameters_, progress_.round(), round_->get_members());
 }
 
 void SortJob::handle_tick() {
   if (round_) {
     round_->handle_tick();
+    // No step of the group can complete without those buckets.
+    if (progress_.round().kind() == pb::merge_round && !context_.get_membership().is_awaiting_workers() &&
+        holders_.has_lost_holder(round_->get_members()))
+      round_->end_early();
     handle_round_change();
   } else if (!pre_commit_) {
     choose_next_step();
   }
-  forecast_.update_estimate();
+  update_forecast();
   breakdown_.handle_tick();
+}
+
+void SortJob::update_forecast() {
+  if (group_forecast_) {
+    group_forecast_->update_estimate();
+  } else {
+    forecast_.update_estimate();
+  }
+}
+
+std::uint32_t SortJob::count_recovery_rounds() const {
+  const bool is_starting = round_ && !round_->has_ranges() && !progress_.round().is_continuation();
+  return subtract_saturating(progress_.round_count() - progress_.continued_round_count() + (is_starting ? 1 : 0), 1U);
 }
 
 bool SortJob::suspend() {
@@ -94,11 +124,16 @@ void SortJob::handle_round_change() {
   }
   // After a failover, members that have not registered yet are in an unknown phase.
   if (context_.get_membership().is_awaiting_workers()) return;
-  const bool has_ranges = round_->has_ranges();
-  const pb::RoundProgress::Phase phase =
-      has_ranges ? std::max(pb::RoundProgress::exchange, round_->get_members().get_phase()) : pb::RoundProgress::sample;
-  const bool is_recovery = progress_.round_count() > (has_ranges ? 1 : 0);
-  context_.set_phase((is_recovery ? "recovery_" : "") + pb::RoundProgress::Phase_Name(phase));
+  pb::RoundProgress::Phase phase = round_->has_ranges()
+                                       ? std::max(pb::RoundProgress::exchange, round_->get_members().get_phase())
+                                       : pb::RoundProgress::sample;
+  // Only the first round of merge groups samples, and only a distribution round scans the input.
+  if (progress_.round().kind() == pb::merge_round) {
+    phase = std::max(phase, pb::RoundProgress::merge);
+  } else if (holders_.has_buckets()) {
+    phase = pb::RoundProgress::exchange;
+  }
+  context_.set_phase((count_recovery_rounds() > 0 ? "recovery_" : "") + pb::RoundProgress::Phase_Name(phase));
 }
 
 void SortJob::end_round() {
@@ -115,6 +150,8 @@ void SortJob::end_round() {
     ++aborted_round_count_;
     progress_.clear_round();
   } else {
+    has_ended_distribution_ = progress_.round().kind() == pb::distribution_round;
+    if (has_ended_distribution_) holders_.add_round_pieces(round_->get_members());
     add_round_results(round_->get_members(), parameters_, progress_);
     remove_ranges_with_lost_keys();
     // The workers keep the results for a new leader until this commit.
@@ -127,6 +164,7 @@ void SortJob::end_round() {
       discarded_run_bytes_ += get_unmerged_run_bytes(members.get_progress(index), parameters_.shape.record_size);
   }
   forecast_.end_round();
+  group_forecast_.reset();
   round_.reset();
   for (const TaskId task_id : task_ids) context_.release_task(task_id);
 }
@@ -139,6 +177,8 @@ void SortJob::remove_ranges_with_lost_keys() {
   progress_.set_last_fault(
       fmt::format("range_count={} have not kept a record of a key that their bounds divide", indexes.size()));
   context_.add_event("divided_key_lost", progress_.last_fault());
+  // The buckets have the same bounds.
+  holders_.discard();
   remove_finished_partitions(progress_, [&](const pb::FinishedRange& finished) {
     return std::ranges::any_of(indexes, [&](int index) { return &progress_.finished_ranges(index) == &finished; });
   });
@@ -154,7 +194,7 @@ bool SortJob::is_output_complete() const {
 }
 
 void SortJob::choose_next_step() {
-  if (context_.get_membership().is_awaiting_workers()) return;
+  if (context_.get_membership().is_awaiting_workers() || holders_.is_awaiting_reports()) return;
   // A repair, or a worker that restarts with another disk list, changes the placement.
   if (std::ranges::any_of(parameters_.inputs, [this](const SortInput& input) {
         return context_.get_input(input.manifest->header().name()) != input.manifest;
@@ -171,7 +211,11 @@ void SortJob::choose_next_step() {
     wait_for_workers(*precondition);
   } else {
     wait_start_seconds_.reset();
-    if (context_.try_acquire_budget()) start_round();
+    if (context_.try_acquire_budget()) {
+      start_round();
+    } else {
+      holders_.discard();
+    }
   }
 }
 
@@ -179,6 +223,7 @@ void SortJob::wait_for_workers(const UnmetPrecondition& precondition) {
   if (!precondition.is_transient) throw Error(ErrorCode::kFailed, "{}", precondition.description);
   if (!wait_start_seconds_) {
     wait_start_seconds_ = context_.get_seconds();
+    holders_.discard();
     context_.release_budget();
     context_.set_phase("waiting_for_input");
     context_.add_event("input_wait", precondition.description);
@@ -201,26 +246,41 @@ void SortJob::discard_orphaned_prefixes(const pb::RoundPlan& plan) {
       fmt::format("range_count={} end inside a partition that their worker cannot continue", range_count));
 }
 
-void SortJob::start_round() {
+void SortJob::check_round_limit() {
+  const double unfinished_fraction =
+      1 - static_cast<double>(count_finished_records(progress_)) / static_cast<double>(parameters_.shape.record_count);
+  if (record_remaining_work(unfinished_fraction, holders_.get_unscanned_fraction(), progress_))
+    aborted_round_count_ = 0;
   const std::uint32_t max_round_count = context_.get_options().max_round_count;
-  if (progress_.round_count() - progress_.suspended_round_count() >= max_round_count + progress_.slow_round_count() ||
-      aborted_round_count_ >= kAbortedRoundsPerRound * max_round_count) {
-    context_.add_event("round_limit_reached", fmt::format("max_round_count={}", max_round_count));
-    throw Error(ErrorCode::kFailed,
-                "the sort is unfinished after round_count={} and aborted_round_count={}; last fault: {}",
-                progress_.round_count(), aborted_round_count_, progress_.last_fault());
-  }
+  if (count_stalled_rounds(progress_) < max_round_count &&
+      aborted_round_count_ < kAbortedRoundsPerRound * max_round_count)
+    return;
+  context_.add_event("round_limit_reached", fmt::format("max_round_count={}", max_round_count));
+  throw Error(ErrorCode::kFailed,
+              "the sort is unfinished after round_count={} and aborted_round_count={}; last fault: {}",
+              progress_.round_count(), aborted_round_count_, progress_.last_fault());
+}
+
+SortAdmission SortJob::admit_round(pb::RoundPlan& plan) {
   update_avoided_workers(context_, parameters_, progress_, discarded_run_bytes_);
   const int finished_count = progress_.finished_ranges_size();
   if (const int count = remove_lost_partitions(context_.get_workers(), parameters_.shape.record_size, progress_);
       count > 0) {
     context_.add_event("finished_ranges_lost", fmt::format("range_count={} have no usable replica", count));
   }
-  pb::RoundPlan plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults());
+  plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults());
   const std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
-  const SortAdmission admission = plan_admission(
-      parameters_, receivers, context_.get_space_ledger(), context_.get_job_id(),
-      is_admitted_ ? std::optional(count_finished_records(progress_)) : std::nullopt, context_.find_replaced_dataset());
+  SortParameters parameters = parameters_;
+  // A round that only tallies the input has no buckets, and the memory reserve has no room for any.
+  parameters.shape.may_use_groups =
+      !find_unfinished_ranges(progress_).ranges.empty() && context_.get_budget().reserve_bytes() == 0;
+  parameters.shape.has_stalled =
+      count_stalled_rounds(progress_) >= kMaxStalledDirectRoundCount && receivers.size() >= kMinStalledSortMemberCount;
+  if (holders_.has_buckets()) parameters.shape.exchange_route = pb::ExchangeRoute::grouped;
+  SortAdmission admission =
+      plan_admission(parameters, receivers, context_.get_space_ledger(), context_.get_job_id(),
+                     is_admitted_ ? std::optional(count_finished_records(progress_)) : std::nullopt,
+                     context_.find_replaced_dataset(), holders_.get_unscanned_fraction());
   exclude_full_disks(admission.full_disks, context_.get_workers(), plan);
   if (!admission.full_disks.empty()) {
     const auto& [worker, disk_index] = *admission.full_disks.begin();
@@ -230,32 +290,65 @@ void SortJob::start_round() {
   discard_orphaned_prefixes(plan);
   // The members delete the files of the removed ranges, which a new leader therefore must not count on.
   if (progress_.finished_ranges_size() < finished_count) context_.commit_progress(progress_);
-  prescribe_ranges(plan);
-  const std::vector<pb::KeyRange> unfinished_ranges = find_unfinished_ranges(progress_).ranges;
   // An admitted sort is not refused for lack of its margins.
   context_.reserve_space(std::exchange(is_admitted_, true) ? context_.get_space_ledger().limit_to_available_space(
                                                                  context_.get_job_id(), admission.requirement)
                                                            : admission.requirement);
+  plan.set_is_rack_local(admission.model.prediction.is_rack_local());
+  *plan.mutable_costs() = admission.model.costs;
+  return admission;
+}
+
+std::unique_ptr<GroupedRound> SortJob::plan_groups(const SortAdmission& admission, pb::RoundPlan& plan) {
+  const pb::Prediction& prediction = admission.model.prediction;
+  if (prediction.exchange_route() != pb::ExchangeRoute::grouped) {
+    holders_.discard();
+    return nullptr;
+  }
+  auto groups = std::make_unique<GroupedRound>(
+      parameters_, progress_, holders_.prepare_round(list_receivers(plan, context_.get_workers())), plan);
+  plan.set_is_continuation(has_ended_distribution_ && plan.kind() == pb::merge_round);
+  if (!groups->needs_sample()) return groups;
+  context_.add_event("merge_groups",
+                     fmt::format("member_count={} form group_count={}: {}", progress_.buckets().holders_size(),
+                                 progress_.buckets().group_sizes_size(),
+                                 prediction.exchange_reason().empty() ? "the sort asks for them, or has had them"
+                                                                      : prediction.exchange_reason()));
+  return groups;
+}
+
+void SortJob::announce_round(const pb::RoundPlan& plan) {
   if (progress_.round_count() == 0) {
     // A new leader must know of the admission although the sample is incomplete.
     progress_.set_is_admitted(true);
     context_.commit_progress(progress_);
     uneven_input_ = describe_uneven_input(parameters_, context_.get_workers());
     if (!uneven_input_.empty()) context_.add_event("uneven_input", uneven_input_);
-  } else {
-    if (unfinished_ranges.empty()) context_.add_event("tally_rescan", "no round has scanned each record exactly once");
+  } else if (plan.kind() == pb::distribution_round) {
     context_.add_event("recovery_round",
-                       fmt::format("round {} redoes range_count={} on member_count={}", progress_.round_count() + 1,
-                                   unfinished_ranges.size(), plan.members_size()));
+                       fmt::format("round {} distributes {:.1f}% of the input among member_count={}",
+                                   progress_.round_count() + 1, 100 * plan.scanned_fraction(), plan.members_size()));
+  } else if (!plan.is_continuation()) {
+    const std::size_t range_count = find_unfinished_ranges(progress_).ranges.size();
+    if (range_count == 0) context_.add_event("tally_rescan", "no round has scanned each record exactly once");
+    context_.add_event("recovery_round", fmt::format("round {} redoes range_count={} on member_count={}",
+                                                     progress_.round_count() + 1, range_count, plan.members_size()));
   }
-  plan.set_is_rack_local(admission.model.prediction.is_rack_local());
-  *plan.mutable_costs() = admission.model.costs;
+}
+
+void SortJob::start_round() {
+  check_round_limit();
+  pb::RoundPlan plan;
+  const SortAdmission admission = admit_round(plan);
+  std::unique_ptr<GroupedRound> groups = plan_groups(admission, plan);
+  prescribe_ranges(plan);
+  announce_round(plan);
   *progress_.mutable_round() = std::move(plan);
   create_round();
-  breakdown_.start_round(round_->get_members(), pb::RoundBreakdown::direct);
-  round_->start(unfinished_ranges, admission);
-  forecast_.start_round(round_->get_members(), admission.model);
-  forecast_.update_estimate();
+  breakdown_.start_round(round_->get_members(), get_breakdown_kind(progress_.round().kind()));
+  round_->start(find_unfinished_ranges(progress_).ranges, admission, std::move(groups));
+  if (!group_forecast_) forecast_.start_round(round_->get_members(), admission.model);
+  update_forecast();
   context_.record_progress();
   handle_round_change();
 }
@@ -274,6 +367,8 @@ void SortJob::prescribe_ranges(pb::RoundPlan& plan) {
 }
 
 void SortJob::start_commit() {
+  // The tasks before the commit need the memory.
+  holders_.discard();
   pb::Manifest manifest =
       prove_output(parameters_, progress_.finished_ranges(), record::Tally::from_message(progress_.input_tally()));
   if (parameters_.shape.has_output_parity) {
@@ -351,8 +446,7 @@ void SortJob::fill_status(pb::JobStatus& status) const {
   } else if (progress_.has_input_tally()) {
     status.set_checksum(record::Tally::from_message(progress_.input_tally()).format_checksum());
   }
-  const std::uint32_t started_count = progress_.round_count() + (round_ && !round_->has_ranges() ? 1 : 0);
-  status.set_recovery_round_count(subtract_saturating(started_count, 1U));
+  status.set_recovery_round_count(count_recovery_rounds());
   fill_sort_progress(progress_, round_ ? &round_->get_members() : nullptr, status);
   for (const pb::ParityGroup& group : progress_.parity_groups()) {
     for (const pb::DataFile& file : group.files()) {
@@ -360,7 +454,11 @@ void SortJob::fill_status(pb::JobStatus& status) const {
           file.replicas_size() * file.record_count() * parameters_.shape.record_size;
     }
   }
-  forecast_.fill_status(status);
+  if (group_forecast_) {
+    group_forecast_->fill_status(status);
+  } else {
+    forecast_.fill_status(status);
+  }
   breakdown_.fill_status(status);
 }
 

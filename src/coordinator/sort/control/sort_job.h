@@ -6,6 +6,8 @@
 #include "coordinator/protection/pre_commit.h"
 #include "coordinator/sort/control/round_controller.h"
 #include "coordinator/sort/forecast/sort_forecast.h"
+#include "coordinator/sort/groups/bucket_holders.h"
+#include "coordinator/sort/groups/group_forecast.h"
 
 namespace pipesort::coordinator {
 
@@ -32,7 +34,15 @@ class SortJob final : public Job {
   bool is_output_complete() const;
   void wait_for_workers(const UnmetPrecondition& precondition);
   void discard_orphaned_prefixes(const pb::RoundPlan& plan);
+  // Removes the finished output that the next round has to sort again, and plans its members, space and exchange.
+  SortAdmission admit_round(pb::RoundPlan& plan);
+  // Returns null unless the round has merge groups.
+  std::unique_ptr<GroupedRound> plan_groups(const SortAdmission& admission, pb::RoundPlan& plan);
+  void check_round_limit();
+  void announce_round(const pb::RoundPlan& plan);
   void start_round();
+  void update_forecast();
+  std::uint32_t count_recovery_rounds() const;
   void prescribe_ranges(pb::RoundPlan& plan);
 
   void start_commit();
@@ -46,6 +56,8 @@ class SortJob final : public Job {
   // An earlier leader has started a recovery round.
   const bool was_resumed_;
   bool is_admitted_;
+  BucketHolders holders_{context_, parameters_, progress_};
+  bool has_ended_distribution_ = false;
   // At most one of these two exists.
   std::unique_ptr<RoundController> round_;
   std::unique_ptr<PreCommit> pre_commit_;
@@ -58,6 +70,8 @@ class SortJob final : public Job {
   std::optional<double> wait_start_seconds_;
   SortForecast forecast_{context_, parameters_, progress_};
   BreakdownRecorder breakdown_{context_, parameters_, progress_};
+  // Replaces forecast_ during a round of merge groups.
+  std::optional<GroupForecast> group_forecast_;
   // The result of describe_uneven_input().
   std::string uneven_input_;
 };

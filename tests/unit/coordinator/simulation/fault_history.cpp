@@ -42,6 +42,7 @@ class FaultHistory {
       cluster_.restart_worker(1);
       cluster_.run_for(1);
     }
+    if (route == pb::ExchangeRoute::grouped && world_.workers.size() >= 4 && world_.choose_percent(60)) assign_racks();
   }
 
   Counters run() {
@@ -65,6 +66,17 @@ class FaultHistory {
   }
 
  private:
+  // Each rack is a merge group.
+  void assign_racks() {
+    const std::size_t rack_count = has_several_rings_ ? 2 + world_.choose(7) : 2;
+    for (const auto& worker : world_.workers) {
+      // The first two workers may share their failure domain.
+      worker->rack = fmt::format("rack{}", worker->index / 2 % rack_count);
+      cluster_.restart_worker(worker->index);
+    }
+    cluster_.run_for(1);
+  }
+
   bool choose_parity() { return world_.workers.size() >= kMinParityWorkerCount && world_.choose_percent(40); }
 
   // Adds a sorted dataset to the inputs of the main job, which may also keep groups whole, or that dataset's bounds.

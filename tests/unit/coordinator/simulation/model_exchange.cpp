@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include "exchange/round_peers.h"
 
 namespace pipesort::coordinator::simulation {
 
@@ -23,9 +24,7 @@ ModelExchange::ModelExchange(World& world, const pb::RoundSpec& spec, FindPeer f
     add_hop(topology_->get_group(member_index_));
     add_hop(topology_->list_first_hop_members(member_index_));
   } else {
-    std::vector<std::uint32_t> member_indexes(spec.members_size());
-    std::iota(member_indexes.begin(), member_indexes.end(), 0);
-    add_hop(member_indexes);
+    add_hop(exchange::list_peer_indexes(spec));
   }
 }
 

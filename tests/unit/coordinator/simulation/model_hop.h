@@ -6,12 +6,15 @@
 #include "coordinator/simulation/world.h"
 #include "exchange/exchange_receiver.h"
 #include "exchange/exchange_sender.h"
+#include "sort/buckets/piece_page.h"
 
 namespace pipesort::coordinator::simulation {
 
 struct ModelPage {
   std::uint32_t receiver_index = 0;
   TaggedRecords records;
+  // Only in a distribution round.
+  sort::PieceTrailer trailer;
   // The receive page that it occupies, if any. Its bytes are not used.
   Buffer buffer;
 };

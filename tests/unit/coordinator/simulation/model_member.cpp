@@ -19,6 +19,7 @@ ModelMember::ModelMember(World& member_world, ModelWorker& member_worker, const 
     : world(member_world),
       worker(member_worker),
       spec(round_spec),
+      holder(worker.find_holder(spec.group().store_id())),
       input(spec),
       buffer_sizes{kIoAlignment, 1 + world.choose(4), 1 + world.choose(3)},
       fetch_buffer_count(1 + world.choose(3)),
@@ -33,6 +34,13 @@ ModelMember::ModelMember(World& member_world, ModelWorker& member_worker, const 
         ModelMember* peer = find_peer(member_index);
         return peer != nullptr ? &peer->exchange : nullptr;
       }) {
+  if (holder) {
+    const auto& round_ids = spec.group().held_round_ids();
+    std::erase_if(holder->rounds, [&](const auto& entry) { return std::ranges::count(round_ids, entry.first) == 0; });
+    if (std::cmp_not_equal(holder->rounds.size(), round_ids.size()))
+      throw InvariantViolation("a round counts on pieces that its holder does not have");
+    held_rounds = holder->rounds;
+  }
   for (const pb::RoundMember& member : spec.members()) workers.push_back(&world.get_worker(member.worker()));
   while (disk_percentages.size() < worker.disks.size())
     disk_percentages.push_back(world.choose_percent(25) ? 10 + world.choose(20) : 90);

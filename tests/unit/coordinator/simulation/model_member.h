@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/simulation/model_exchange.h"
+#include "coordinator/simulation/model_holder.h"
 #include "proto/control.pb.h"
 #include "worker/round/chunk_buffers.h"
 #include "worker/round/round_machine.h"
@@ -30,6 +31,10 @@ struct ModelMember {
   World& world;
   ModelWorker& worker;
   const pb::RoundSpec& spec;
+  // Null in a direct round, and for a member that only scans.
+  const std::shared_ptr<ModelHolder> holder;
+  // What it had when the round started.
+  std::map<std::uint64_t, ModelHolder::StoredRound> held_rounds;
   // By member index.
   std::vector<ModelWorker*> workers;
   worker::InputLayout input;

@@ -11,7 +11,10 @@ ModelRound::ModelRound(World& world, ModelWorker& worker, const pb::RoundSpec& s
     : member_(world, worker, spec),
       scanner_(member_),
       builder_(member_),
-      contact_seconds_(spec.members_size(), world.seconds) {}
+      contact_seconds_(spec.members_size(), world.seconds) {
+  if (spec.kind() == pb::distribution_round) piece_receiver_.emplace(member_);
+  if (spec.kind() == pb::merge_round) bucket_sender_.emplace(member_);
+}
 
 void ModelRound::update(const pb::RoundUpdate& update) {
   const pb::RoundUpdate& previous = member_.machine.get_update();
@@ -30,7 +33,19 @@ void ModelRound::update(const pb::RoundUpdate& update) {
   member_.machine.apply_update(update);
 }
 
+// Uneven rates make the members' shares differ.
+void ModelRound::report_capacity() {
+  pb::MemberCapacity& capacity = *(sample_ ? *sample_ : sample_.emplace()).mutable_capacity();
+  for (const std::size_t percentage : member_.disk_percentages) {
+    pb::DiskScan& disk = *capacity.add_disk_scans();
+    disk.set_bytes_per_second(static_cast<double>(percentage) * 1e3);
+    disk.set_bytes(static_cast<double>(member_.world.choose(4) * kRecordSize));
+    disk.set_noise_factor(1);
+  }
+}
+
 void ModelRound::take_sample() {
+  if (member_.spec.has_group() && !member_.spec.group().needs_sample()) return report_capacity();
   World& world = member_.world;
   const pb::RoundSpec& spec = member_.spec;
   for (std::size_t file_index = 0; file_index < member_.input.get_file_count(); ++file_index) {
@@ -70,6 +85,7 @@ void ModelRound::take_sample() {
   sample.mutable_capacity()->set_disk_bytes_per_second(4e7);
   const std::uint64_t share_bytes = spec.input_record_count() * spec.record_size() / spec.members_size();
   sample.mutable_capacity()->set_retained_bytes(share_bytes * (40 + world.choose(60)) / 100);
+  if (spec.has_group()) report_capacity();
   is_sample_reported_ = false;
 }
 
@@ -102,7 +118,12 @@ bool ModelRound::advance() {
   status.unreachable_member_indexes = unreachable_indexes_;
   bool has_changes = status != status_;
   if (has_changes) machine.apply_exchange_status(status_ = std::move(status));
-  has_changes |= builder_.advance();
+  if (bucket_sender_) bucket_sender_->advance();
+  if (piece_receiver_) {
+    piece_receiver_->advance();
+  } else {
+    has_changes |= builder_.advance();
+  }
   if (machine.is_scanning() && member_.has_running_merge && !member_.spec.may_reread()) {
     throw InvariantViolation("a scan and a merge need the same memory");
   }

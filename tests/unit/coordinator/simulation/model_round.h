@@ -23,12 +23,16 @@ class ModelRound {
   bool has_result() const { return result_.has_value(); }
 
  private:
+  void report_capacity();
   void take_sample();
   void check_peers();
 
   ModelMember member_;
   ModelScanner scanner_;
   ModelBuilder builder_;
+  // The first replaces builder_ in a distribution round, and the second does the sending in a merge round.
+  std::optional<ModelPieceReceiver> piece_receiver_;
+  std::optional<ModelBucketSender> bucket_sender_;
   std::optional<pb::SampleSummary> sample_;
   bool is_sample_reported_ = false;
   // By member index.

@@ -20,12 +20,12 @@ ModelScanner::ModelScanner(ModelMember& member)
       buffers_(member.arena, member.disk_percentages.size(), member.buffer_sizes),
       max_queued_page_count_(1 + member.world.choose(16)),
       local_reads_(member.disk_percentages.size()),
-      open_pages_(member.spec.members_size()) {}
+      open_pages_(std::max<std::size_t>(member.spec.members_size(), member.spec.group().group_count())) {}
 
 void ModelScanner::advance() {
   World& world = member_.world;
   measure_disks();
-  if (!member_.machine.is_scanning()) {
+  if (!member_.machine.is_scanning() || member_.spec.kind() == pb::merge_round) {
     local_reads_.clear();
     fetches_.clear();
     chunks_.clear();
@@ -61,7 +61,8 @@ void ModelScanner::measure_disks() {
   std::vector<double> rates;
   for (const std::size_t percentage : member_.disk_percentages) {
     std::size_t estimate = world.choose_percent(20) ? world.choose(200) : percentage;
-    if (!member_.machine.is_scanning()) estimate = slow_merge_seconds_ > kRateWindowSeconds ? 3 : 100;
+    if (!member_.machine.is_scanning() || member_.spec.kind() == pb::merge_round)
+      estimate = slow_merge_seconds_ > kRateWindowSeconds ? 3 : 100;
     rates.push_back(static_cast<double>(estimate) / 100 * kRecordSize / kSubstepSeconds);
   }
   sender_.advance_time(kSubstepSeconds, rates);
@@ -129,6 +130,7 @@ void ModelScanner::serve_read() {
 void ModelScanner::partition_chunk(const BufferedRead& chunk) {
   const worker::ChunkRead& read = chunk.read;
   const auto ranges = member_.machine.get_target_ranges(read);
+  const bool is_distribution = member_.spec.kind() == pb::distribution_round;
   worker::ChunkOutcome outcome;
   // Bytes can also be damaged on their way from the disk.
   if (!read.is_fetched && !read.crc && member_.input.has_other_source(read.chunk.file_index) &&
@@ -144,14 +146,31 @@ void ModelScanner::partition_chunk(const BufferedRead& chunk) {
     if (range == ranges.end()) continue;
     const std::uint32_t receiver_index = range->member_index();
     open_pages_[receiver_index].emplace_back(sort_key, record);
-    if (open_pages_[receiver_index].size() == kPageRecordCount) send_page(receiver_index);
+    if (open_pages_[receiver_index].size() == kPageRecordCount && !is_distribution) send_page(receiver_index);
     ++outcome.sent_record_count;
   }
   if (read.crc || member_.world.choose_percent(50))
     outcome.crc = static_cast<std::uint32_t>(outcome.tally.ordinal_hash);
   if (read.crc && *read.crc != outcome.crc) throw InvariantViolation("a second read has the CRC of other records");
   if (read.step > 0) ++member_.world.path_counts[read.is_presorted ? "presorted_read" : "second_read"];
+  if (is_distribution) send_pieces(read, outcome.tally);
   sender_.finish_read(read, outcome);
+}
+
+// The open pages are those of the groups.
+void ModelScanner::send_pieces(const worker::ChunkRead& read, const record::Tally& tally) {
+  const std::vector<std::optional<std::uint32_t>> holders = member_.machine.find_holders(read);
+  for (std::size_t group_index = 0; group_index < holders.size(); ++group_index) {
+    const TaggedRecords records = std::exchange(open_pages_[group_index], {});
+    if (!holders[group_index] || tally.record_count == 0) continue;
+    sort::PieceTrailer trailer{.first_ordinal = member_.input.get_first_ordinal(read.chunk),
+                               .input_index = member_.input.get_file(read.chunk.file_index).input_index()};
+    const auto middle = records.begin() + std::ssize(records) / 2;
+    if (middle != records.begin()) member_.exchange.send({*holders[group_index], {records.begin(), middle}, trailer});
+    trailer.sent_record_count = records.size();
+    trailer.tally = tally;
+    member_.exchange.send({*holders[group_index], {middle, records.end()}, trailer});
+  }
 }
 
 void ModelScanner::send_page(std::uint32_t receiver_index) {

@@ -29,6 +29,7 @@ class ModelScanner {
   void end_fetch(BufferedRead fetch);
   void serve_read();
   void partition_chunk(const BufferedRead& chunk);
+  void send_pieces(const worker::ChunkRead& read, const record::Tally& tally);
   void send_page(std::uint32_t receiver_index);
   void send_marker();
 

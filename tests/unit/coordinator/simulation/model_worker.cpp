@@ -60,6 +60,7 @@ void ModelWorker::fill_disks(google::protobuf::RepeatedPtrField<pb::DiskStatus>&
 void ModelWorker::fill_report(Task& task, bool is_first_report, pb::TaskReport& report) {
   report = task.report;
   if (task.round) task.round->fill_report(is_first_report, report);
+  if (task.holder) task.holder->fill_report(is_first_report, report);
   task.has_changed = false;
 }
 
@@ -71,6 +72,7 @@ pb::WorkerMessage ModelWorker::make_registration() {
   registration.set_address(name + ":7001");
   registration.set_host(name);
   registration.set_failure_domain(failure_domain);
+  registration.set_rack(rack);
   registration.mutable_hardware()->set_memory_bytes(memory_bytes);
   registration.mutable_hardware()->set_thread_count(1);
   fill_disks(*registration.mutable_disks());
@@ -115,24 +117,48 @@ std::optional<pb::WorkerMessage> ModelWorker::make_heartbeat() {
   return message;
 }
 
+void ModelWorker::start_task(const pb::TaskSpec& spec) {
+  Task& task = tasks_[spec.task_id()];
+  task.spec = spec;
+  task.report.set_task_id(spec.task_id());
+  if (spec.has_holder()) {
+    task.holder = std::make_shared<ModelHolder>();
+    task.report.set_state(pb::TaskReport::succeeded);
+  }
+  try {
+    if (spec.has_round()) task.round = std::make_unique<ModelRound>(world_, *this, task.spec.round());
+  } catch (const pb::TaskFailure& failure) {
+    return set_failure(task.report, failure);
+  }
+  if (spec.round().has_parity())
+    task.accumulator = ModelAccumulator::create(world_, *this, resolve_parity_plan(spec.round()));
+}
+
+std::shared_ptr<ModelHolder> ModelWorker::find_holder(std::uint64_t store_id) const {
+  if (store_id == 0) return nullptr;
+  if (!tasks_.contains(store_id)) throw make_failure(pb::TaskFailure::transient, "the bucket store does not exist");
+  return tasks_.at(store_id).holder;
+}
+
 void ModelWorker::handle_message(const pb::CoordinatorMessage& message) {
   if (!message.refusal().empty() || message.leader_revision() < leader_revision_) return;
   leader_revision_ = message.leader_revision();
-  for (const std::uint64_t task_id : message.release_task_ids()) tasks_.erase(task_id);
+  for (const std::uint64_t task_id : message.release_task_ids()) {
+    if (const auto node = tasks_.extract(task_id); node && node.mapped().holder)
+      node.mapped().holder->has_failed = true;
+  }
   for (const pb::TaskSpec& spec : message.start_tasks()) {
-    if (tasks_.contains(spec.task_id())) continue;
-    Task& task = tasks_[spec.task_id()];
-    task.spec = spec;
-    task.report.set_task_id(spec.task_id());
-    if (spec.has_round()) task.round = std::make_unique<ModelRound>(world_, *this, task.spec.round());
-    if (spec.round().has_parity())
-      task.accumulator = ModelAccumulator::create(world_, *this, resolve_parity_plan(spec.round()));
+    if (!tasks_.contains(spec.task_id())) start_task(spec);
   }
   std::vector<const pb::TaskSpec*> specs;
   std::ranges::transform(tasks_, std::back_inserter(specs), [](const auto& entry) { return &entry.second.spec; });
   check_budgets(specs, memory_bytes);
   if (std::ranges::count_if(specs, &pb::TaskSpec::has_round) > 1) world_.path_counts["concurrent_rounds"] = 1;
-  for (const pb::TaskUpdate& update : message.update_tasks()) tasks_.at(update.task_id()).round->update(update.round());
+  if (std::ranges::count_if(specs, &pb::TaskSpec::has_holder) > 1)
+    throw InvariantViolation("two bucket stores need the same memory");
+  for (const pb::TaskUpdate& update : message.update_tasks()) {
+    if (const auto& round = tasks_.at(update.task_id()).round) round->update(update.round());
+  }
   for (const pb::DatasetCommand& command : message.dataset_commands()) apply_command(command);
 }
 
@@ -191,6 +217,11 @@ void ModelWorker::apply_command(const pb::DatasetCommand& command) {
 void ModelWorker::run_rounds() {
   if (!is_executing() || is_hung || !load.take_turn()) return;
   for (auto& [task_id, task] : tasks_) {
+    if (task.holder && task.report.state() != pb::TaskReport::failed) {
+      if (task.holder->has_failed)
+        set_failure(task.report, make_failure(pb::TaskFailure::transient, "a disk with buckets has failed"));
+      task.has_changed |= task.holder->has_failed || !task.holder->is_reported;
+    }
     if (!task.round || task.report.state() == pb::TaskReport::failed) continue;
     try {
       task.has_changed |= task.round->advance();
@@ -258,6 +289,10 @@ ModelAccumulator* ModelWorker::find_accumulator(std::uint64_t encoding_id) const
 void ModelWorker::fail_task(pb::TaskFailure::Cause cause) {
   for (auto& [task_id, task] : tasks_) {
     if (task.report.state() == pb::TaskReport::failed) continue;
+    if (task.holder && cause == pb::TaskFailure::transient) {
+      task.holder->has_failed = true;
+      return;
+    }
     if (!task.round && (task.report.state() != pb::TaskReport::running || cause == pb::TaskFailure::range_overflow))
       continue;
     set_failure(task.report, make_failure(cause, "injected failure"));

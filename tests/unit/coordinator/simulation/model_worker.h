@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "coordinator/simulation/model_holder.h"
 #include "coordinator/simulation/model_load.h"
 #include "coordinator/simulation/model_parity.h"
 #include "coordinator/simulation/model_round.h"
@@ -54,6 +55,8 @@ class ModelWorker {
   std::size_t count_tasks() const { return tasks_.size(); }
   // Returns null unless the round's task exists and has not failed.
   ModelMember* find_member(std::uint64_t round_id) const;
+  // Returns null for a `store_id` of zero. Throws pb::TaskFailure if the task does not exist.
+  std::shared_ptr<ModelHolder> find_holder(std::uint64_t store_id) const;
   // Returns null unless the task that has the accumulator exists and has not failed.
   ModelAccumulator* find_accumulator(std::uint64_t encoding_id) const;
   // Returns the latest phase of a round, or nothing without a round.
@@ -64,6 +67,7 @@ class ModelWorker {
   const std::size_t index;
   const std::string name;
   std::string failure_domain = name;
+  std::string rack;
   std::vector<ModelDisk> disks;
   // Zero while no process runs.
   std::uint64_t incarnation = 0;
@@ -93,9 +97,11 @@ class ModelWorker {
     pb::TaskReport report;
     std::unique_ptr<ModelRound> round;
     std::unique_ptr<ModelAccumulator> accumulator;
+    std::shared_ptr<ModelHolder> holder;
     bool has_changed = true;
   };
 
+  void start_task(const pb::TaskSpec& spec);
   void fill_report(Task& task, bool is_first_report, pb::TaskReport& report);
   void fill_disks(google::protobuf::RepeatedPtrField<pb::DiskStatus>& statuses) const;
   void apply_command(const pb::DatasetCommand& command);

@@ -1,4 +1,4 @@
-#include "coordinator/sort/range_selector.h"
+#include "coordinator/sort/control/range_selector.h"
 
 #include <algorithm>
 #include <utility>
@@ -51,9 +51,14 @@ void RangeSelector::add_summary(std::uint32_t member_index, const pb::SampleSumm
   if (summary.stage() == stage_) summaries_[member_index] = summary;
 }
 
-RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, const WorkerMap& workers) {
+RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, const WorkerMap& workers,
+                                                    GroupedRound* groups) {
   std::vector<pb::SampleSummary> summaries;
   for (auto& [index, summary] : std::exchange(summaries_, {})) summaries.push_back(std::move(summary));
+  if (groups != nullptr && !groups->needs_sample()) {
+    groups->select_ranges(summaries);
+    return Outcome::kSelected;
+  }
   block_count_ = control_.partitions.empty() ? plan::choose_sample_block_count(summaries, shape_.record_size) : 0;
   if (block_count_ > 0) {
     ++stage_;
@@ -63,13 +68,18 @@ RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, c
   const record::SortKeyFormat format(spec.record_size(), spec.key());
   for (pb::SampleSummary& summary : summaries) place_quantiles_for_unique(format, spec.unique(), summary);
   for (const std::uint32_t index : plan_.scan_only_member_indexes()) summaries[index].set_is_scan_only(true);
-  const std::vector<pb::KeyRange> ranges = choose_ranges(summaries, spec, workers);
+  const std::vector<pb::KeyRange> ranges = choose_ranges(summaries, spec, workers, groups);
   if (control_.is_active()) {
     const std::vector<double> record_counts = plan::estimate_member_record_counts(summaries, ranges, summaries.size());
     const auto largest = std::ranges::max_element(record_counts);
     if (const auto count = static_cast<std::uint64_t>(*largest); count > spec.max_output_record_count()) {
       refuse_range(largest - record_counts.begin(), count);
     }
+  }
+  if (groups != nullptr) {
+    groups->create_buckets(summaries, ranges);
+    groups->select_ranges(summaries);
+    return Outcome::kSelected;
   }
   const std::optional<exchange::RelayTopology> topology = exchange::make_relay_topology(spec);
   if (topology && shape_.exchange_route == pb::ExchangeRoute::automatic &&
@@ -96,7 +106,8 @@ void RangeSelector::refuse_range(std::uint32_t member_index, std::optional<std::
 }
 
 std::vector<pb::KeyRange> RangeSelector::choose_ranges(std::span<const pb::SampleSummary> summaries,
-                                                       const pb::RoundSpec& spec, const WorkerMap& workers) const {
+                                                       const pb::RoundSpec& spec, const WorkerMap& workers,
+                                                       const GroupedRound* groups) const {
   if (spec.unfinished_ranges().empty()) return {sort::make_key_range("\xff", "\xff")};
   if (!plan_.prescribed_ranges().empty()) return {plan_.prescribed_ranges().begin(), plan_.prescribed_ranges().end()};
   const std::vector<pb::KeyRange> unfinished_ranges(spec.unfinished_ranges().begin(), spec.unfinished_ranges().end());
@@ -104,17 +115,20 @@ std::vector<pb::KeyRange> RangeSelector::choose_ranges(std::span<const pb::Sampl
       static_cast<double>(shape_.record_count) / (plan_.members_size() - plan_.scan_only_member_indexes_size());
   const double max_count = kPlannedSizeLimit * static_cast<double>(spec.max_output_record_count());
   std::vector<pb::SampleSummary> weighed_summaries;
-  if (spec.may_reread() && shape_.presorted_fraction > 0) {
+  if (groups == nullptr && spec.may_reread() && shape_.presorted_fraction > 0) {
     weighed_summaries =
         plan::weigh_by_disk_time(summaries, estimate_presorted_fraction(summaries), max_count / mean_count);
     summaries = weighed_summaries;
   }
-  return plan::select_ranges(
-      summaries, unfinished_ranges,
-      {.choose_sizes = [&](double record_count) { return choose_sizes(summaries, spec, workers, record_count); },
-       .group_key_size = control_.group_key_size,
-       .continuing_member_indexes = find_continuing_members(),
-       .piece_record_count = std::min(mean_count / kMaxPiecesPerRange, max_count / 2)});
+  return plan::select_ranges(summaries, unfinished_ranges,
+                             {.choose_sizes =
+                                  [&](double record_count) {
+                                    return groups != nullptr ? groups->choose_range_sizes(summaries, record_count)
+                                                             : choose_sizes(summaries, spec, workers, record_count);
+                                  },
+                              .group_key_size = control_.group_key_size,
+                              .continuing_member_indexes = find_continuing_members(),
+                              .piece_record_count = std::min(mean_count / kMaxPiecesPerRange, max_count / 2)});
 }
 
 std::map<std::size_t, std::uint32_t> RangeSelector::find_continuing_members() const {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "coordinator/health/cluster_view.h"
+#include "coordinator/sort/groups/grouped_round.h"
 #include "coordinator/sort/sort_admission.h"
 #include "proto/catalog.pb.h"
 
@@ -32,8 +33,8 @@ class RangeSelector {
   // Ignores a summary of an earlier stage.
   void add_summary(std::uint32_t member_index, const pb::SampleSummary& summary);
   bool has_all_summaries() const { return std::cmp_equal(summaries_.size(), plan_.members_size()); }
-  // Consumes the summaries, which must be complete. Throws as refuse_range() does.
-  Outcome select_ranges(const pb::RoundSpec& spec, const WorkerMap& workers);
+  // Consumes the summaries, which must be complete. `groups` is null in a direct round. Throws as refuse_range() does.
+  Outcome select_ranges(const pb::RoundSpec& spec, const WorkerMap& workers, GroupedRound* groups);
 
   // Throws InsufficientSpaceError for a range that exceeds max_output_record_count and that the request does not allow
   // to be divided. `record_count` is an estimate, or nothing if the member has found the limit exceeded.
@@ -44,7 +45,7 @@ class RangeSelector {
 
  private:
   std::vector<pb::KeyRange> choose_ranges(std::span<const pb::SampleSummary> summaries, const pb::RoundSpec& spec,
-                                          const WorkerMap& workers) const;
+                                          const WorkerMap& workers, const GroupedRound* groups) const;
   std::map<std::size_t, std::uint32_t> find_continuing_members() const;
   std::vector<double> choose_sizes(std::span<const pb::SampleSummary> summaries, const pb::RoundSpec& spec,
                                    const WorkerMap& workers, double record_count) const;

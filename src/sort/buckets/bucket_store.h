@@ -1,0 +1,144 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <exception>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <vector>
+
+#include "io/disk/disk_set.h"
+#include "record/sort_key.h"
+#include "sort/runs/scratch_files.h"
+#include "util/concurrency/buffer_pool.h"
+#include "util/concurrency/mutex.h"
+
+namespace pipesort::sort {
+
+struct BucketStoreSettings {
+  std::uint32_t step_count = 1;
+  // A multiple of kIoAlignment that has room for a tagged record.
+  std::size_t page_bytes = 0;
+  // At least get_min_page_count().
+  std::size_t page_count = 0;
+  // The pages of a full segment, and so of one write.
+  std::size_t segment_page_count = 1;
+  // The pages of the writes that keep all disks busy.
+  std::size_t queued_page_count = 1;
+  // The threads that may add records.
+  std::size_t lane_count = 1;
+
+  // Returns the pages that can be in use outside of segments, which cannot be spilled.
+  std::size_t get_min_page_count() const {
+    return step_count * (lane_count + segment_page_count - 1) + 2 * lane_count * segment_page_count;
+  }
+};
+
+// Tagged records of one step, ordered by slot. Its pages are full, except for the last. It lies in memory or on a disk.
+class Segment {
+ public:
+  // Returns the index of the first record of `slot`, which may be the number of slots.
+  std::uint32_t get_slot_start(std::uint32_t slot) const { return slot_starts_[slot]; }
+
+ private:
+  friend class BucketStore;
+
+  std::vector<std::uint32_t> slot_starts_;
+  // The rest is guarded by the store's mutex. `pages_` is null once the other members are valid.
+  std::shared_ptr<const std::vector<Buffer>> pages_;
+  std::vector<std::uint32_t> page_crcs_;
+  ScratchFiles::Location location_;
+};
+
+// Consecutive pages of a segment.
+struct SegmentRead {
+  std::shared_ptr<const Segment> segment;
+  std::size_t first_page_index = 0;
+  std::size_t page_count = 0;
+  // All pages of the segment, unless they have to be read from disk_index.
+  std::shared_ptr<const std::vector<Buffer>> pages;
+  std::size_t disk_index = 0;
+};
+
+// The memory and the scratch files of a holder's segments. It spills segments evenly over the steps and over time, so
+// that the disks have the same load throughout a distribution round and throughout a merge. A segment's memory is free
+// once its last reference is gone. Thread-safe.
+class BucketStore : public std::enable_shared_from_this<BucketStore> {
+ public:
+  // Use std::make_shared. Does not block. `disks` must outlive the store. Throws InvalidInputError for bad settings.
+  BucketStore(const record::SortKeyFormat& format, io::DiskSet& disks, const BucketStoreSettings& settings);
+
+  // Waits for the store's memory, and then spills. Ends only by an exception: CancelledError, the error of a write or
+  // that of fail(). The store has then failed, and the functions that wait throw the same error.
+  void run(const std::shared_ptr<MemoryArena>& arena, const std::stop_token& stop);
+  void wait_for_memory(const std::stop_token& stop);
+  void fail(std::exception_ptr error);
+
+  const record::SortKeyFormat& get_format() const { return format_; }
+  const BucketStoreSettings& get_settings() const { return settings_; }
+  std::size_t get_records_per_page() const { return settings_.page_bytes / format_.get_tagged_size(); }
+  // Returns the bytes of tagged records that the store can still take without spilling.
+  std::uint64_t get_free_bytes() const;
+  std::uint64_t get_spilled_bytes() const;
+
+  // Announces about how many bytes of tagged records will be added. An error costs time only.
+  void expect_bytes(std::uint64_t bytes);
+  // Waits for `count` pages, at most settings.segment_page_count. Throws CancelledError.
+  std::vector<Buffer> acquire_pages(std::size_t count, const std::stop_token& stop);
+  // `slot_starts` has one more entry than the step has slots.
+  std::shared_ptr<const Segment> add_segment(std::uint32_t step, std::vector<std::uint32_t> slot_starts,
+                                             std::vector<Buffer> pages);
+
+  SegmentRead prepare_read(std::shared_ptr<const Segment> segment, std::size_t first_page_index,
+                           std::size_t page_count) const;
+  // Starts a read that has no pages. `buffer` needs room for them.
+  void submit_read(const SegmentRead& read, const std::shared_ptr<const Buffer>& buffer, const std::stop_token& stop,
+                   io::DiskCallback callback) const;
+  // Calls `visit` with the records of each page. `buffer` is that of submit_read(), or null if the read has pages.
+  // Throws CorruptionError if a page from a disk fails its checksum.
+  void visit_pages(const SegmentRead& read, const Buffer* buffer, const std::function<void(Bytes)>& visit) const;
+
+ private:
+  // The segments of a step that are in memory, and not being written.
+  struct ResidentStep {
+    // With their page counts, the oldest first.
+    std::deque<std::pair<std::weak_ptr<Segment>, std::size_t>> segments;
+    std::size_t page_count = 0;
+  };
+
+  std::size_t get_max_resident_page_count() const;
+  std::size_t count_used_pages() const REQUIRES(mutex_);
+  bool is_spill_due() const REQUIRES(mutex_);
+  std::shared_ptr<Segment> take_next_segment(const std::stop_token& stop);
+  void write_segment(const std::shared_ptr<Segment>& segment, const std::stop_token& stop);
+  void finish_write(Segment& segment, std::size_t page_count, const std::exception_ptr& error);
+  template <typename Predicate>
+  void wait_unless_failed(MutexLock& lock, const std::stop_token& stop, Predicate predicate) REQUIRES(mutex_);
+
+  const record::SortKeyFormat format_;
+  io::DiskSet& disks_;
+  const BucketStoreSettings settings_;
+  // For the thread of run() only.
+  ScratchFiles scratch_files_;
+
+  mutable Mutex mutex_;
+  std::condition_variable_any changed_;
+  std::exception_ptr error_ GUARDED_BY(mutex_);
+  std::shared_ptr<BufferPool> pool_ GUARDED_BY(mutex_);
+  // By disk index.
+  std::vector<std::shared_ptr<io::File>> files_ GUARDED_BY(mutex_);
+  std::vector<ResidentStep> resident_steps_ GUARDED_BY(mutex_);
+  std::size_t resident_page_count_ GUARDED_BY(mutex_) = 0;
+  std::size_t writing_page_count_ GUARDED_BY(mutex_) = 0;
+  std::uint64_t spilled_page_count_ GUARDED_BY(mutex_) = 0;
+  std::size_t waiter_count_ GUARDED_BY(mutex_) = 0;
+  // Of the announced pages, the part that will not stay in memory, and how many of those are due for the pages so far.
+  double spilled_fraction_ GUARDED_BY(mutex_) = 0;
+  double due_page_count_ GUARDED_BY(mutex_) = 0;
+  io::DeclaredBytes declared_writes_ GUARDED_BY(mutex_);
+};
+
+}  // namespace pipesort::sort

@@ -1,0 +1,215 @@
+#include "worker/round/bucket_sender.h"
+
+#include <algorithm>
+
+#include "io/io_error.h"
+#include "sort/partition/cut_ranges.h"
+#include "util/concurrency/blocked_time.h"
+#include "util/concurrency/thread_group.h"
+
+namespace pipesort::worker {
+namespace {
+
+// The loss of a holder costs its group about as much as this many scans of the slices that it depends on.
+constexpr std::uint64_t kScansPerLostHolder = 3;
+
+}  // namespace
+
+BucketSender::BucketSender(Round& round, exchange::Exchange& exchange, const std::stop_token& stop)
+    : round_(round),
+      store_(round.holder->get_store()),
+      buffers_(std::in_place, round.context.storage.arena, round.context.disks->get_disk_count(),
+               ChunkBuffers::Sizes{
+                   std::max(storage::get_read_capacity(round.settings.chunk_bytes), store_.get_settings().page_bytes),
+                   round.settings.chunk_buffers_per_disk},
+               stop),
+      lanes_(round, exchange, stop),
+      declared_reads_(round.context.disks->get_disk_count()),
+      slow_disk_detector_(kScansPerLostHolder * round.get_bytes_per_member() / round.peer_indexes.size(),
+                          /*member_count=*/SIZE_MAX) {
+  const MutexLock lock(callback_target_->mutex);
+  callback_target_->sender = this;
+}
+
+BucketSender::~BucketSender() {
+  const MutexLock lock(callback_target_->mutex);
+  callback_target_->sender = nullptr;
+}
+
+std::vector<BucketSender::PlannedRead> BucketSender::list_reads(const sort::KeyRangeMessages& ranges) const {
+  const std::size_t page_bytes = store_.get_settings().page_bytes;
+  std::vector<PlannedRead> reads;
+  for (const std::shared_ptr<const sort::BucketContents>& contents : round_.held_contents) {
+    for (sort::SegmentRead& pages : sort::list_segment_reads(
+             store_, *round_.holder->find_layout(), *contents, ranges,
+             std::max<std::size_t>(1, storage::get_read_capacity(round_.settings.chunk_bytes) / page_bytes),
+             round_.settings.seek_bytes / page_bytes)) {
+      reads.push_back({std::move(pages), contents.get()});
+    }
+  }
+  return reads;
+}
+
+std::vector<double> BucketSender::list_stored_bytes() const {
+  std::vector<double> bytes(round_.context.disks->get_disk_count());
+  for (const PlannedRead& read : list_reads(round_.spec.unfinished_ranges())) {
+    if (!read.pages.pages)
+      bytes[read.pages.disk_index] += static_cast<double>(read.pages.page_count * store_.get_settings().page_bytes);
+  }
+  return bytes;
+}
+
+void BucketSender::plan_reads() {
+  const pb::RoundUpdate update = round_.state.read([](const RoundState& state) { return state.machine.get_update(); });
+  sort::KeyRangeMessages group_ranges;
+  for (const pb::KeyRange& range : update.ranges()) {
+    if (std::ranges::binary_search(round_.peer_indexes, range.member_index())) *group_ranges.Add() = range;
+  }
+  std::vector<BucketRead> reads;
+  std::uint64_t total_bytes = 0;
+  for (std::uint32_t step = 0; step <= update.reread().step_count(); ++step) {
+    for (pb::KeyRange& range : step_ranges_.emplace_back(sort::get_step_ranges(group_ranges, update.reread(), step)))
+      range.set_member_index(round_.get_exchange_index(range.member_index()));
+    for (PlannedRead& read : list_reads(step_ranges_.back())) {
+      reads.push_back({step, read.pages.pages ? std::nullopt : std::optional(read.pages.disk_index),
+                       read.pages.page_count * store_.get_settings().page_bytes});
+      total_bytes += reads.back().bytes;
+      reads_.push_back(std::move(read));
+    }
+  }
+  round_.state.modify([&](RoundState& /*state*/) {
+    machine_.emplace(std::move(reads), declared_reads_.size(), round_.settings.chunk_buffers_per_disk,
+                     update.reread().step_count());
+    unsent_bytes_ = total_bytes;
+  });
+}
+
+void BucketSender::send(const std::stop_token& stop) {
+  round_.state.wait(stop, [](const RoundState& state) { return state.machine.has_ranges(); });
+  plan_reads();
+  ThreadGroup threads(stop);
+  for (PartitionLane& lane : lanes_.open(threads.get_stop_token()))
+    threads.spawn("send-buckets", std::bind_front(&BucketSender::send_reads, this, std::ref(lane)));
+  threads.join();
+}
+
+void BucketSender::release_memory() {
+  round_.state.modify([this](RoundState& /*state*/) {
+    machine_.reset();
+    for (io::DeclaredBytes& reads : declared_reads_) reads = {};
+  });
+  reads_.clear();
+  buffers_.reset();
+  lanes_.release_memory();
+}
+
+void BucketSender::submit_reads(const std::stop_token& stop) {
+  const std::vector<std::size_t> indexes = round_.state.modify([this](RoundState& /*state*/) {
+    std::vector<std::size_t> taken_indexes = machine_->take_disk_reads();
+    for (std::size_t index = 0; index < declared_reads_.size(); ++index)
+      declared_reads_[index] = round_.context.disks->get_disk(index).declare_reads(machine_->get_upcoming_bytes(index));
+    return taken_indexes;
+  });
+  for (const std::size_t index : indexes) {
+    PlannedRead& read = reads_[index];
+    const auto buffer = read.buffer = std::make_shared<Buffer>(buffers_->acquire(read.pages.disk_index, stop));
+    store_.submit_read(read.pages, buffer, stop, [target = callback_target_, index](const io::DiskResult& result) {
+      const MutexLock lock(target->mutex);
+      if (target->sender != nullptr) target->sender->end_disk_read(index, result.error);
+    });
+  }
+}
+
+void BucketSender::end_disk_read(std::size_t index, const std::exception_ptr& error) {
+  try {
+    if (error) std::rethrow_exception(error);
+    round_.state.modify([&](RoundState& /*state*/) {
+      if (machine_) machine_->end_disk_read(index);
+    });
+  } catch (const CancelledError&) {
+    // The sender has ended.
+  } catch (const std::exception&) {
+    fail_holder(error);
+  }
+}
+
+void BucketSender::send_reads(PartitionLane& lane, const std::stop_token& stop) {
+  const auto has_work = [this](const RoundState& state) {
+    return machine_->has_marker() || machine_->has_sendable_read(state.machine.get_completed_step_count());
+  };
+  std::optional<sort::RangeTable> table;
+  for (std::optional<std::uint32_t> table_step;;) {
+    submit_reads(stop);
+    Stopwatch stopwatch;
+    std::optional<ScopedBlock> block(std::in_place, Blocker::kChunks);
+    std::uint32_t step = 0;
+    const std::optional<std::size_t> index =
+        round_.state.wait_and_modify(stop, has_work, [&](RoundState& /*state*/) -> std::optional<std::size_t> {
+          if (machine_->has_marker()) return std::nullopt;
+          const std::size_t taken_index = machine_->take_sendable_read();
+          step = machine_->get_read(taken_index).step;
+          return taken_index;
+        });
+    block.reset();
+    read_wait_seconds_ += stopwatch.restart();
+    if (!index) {
+      const auto take_marker = [this] {
+        return round_.state.modify([this](RoundState&) { return machine_->take_marker(); });
+      };
+      if (lanes_.send_marker(take_marker) == exchange::kAllSteps) end_sending();
+      continue;
+    }
+    if (std::exchange(table_step, step) != step) table.emplace(round_.format, step_ranges_[step]);
+    try {
+      send_read(reads_[*index], table.value(), lane);
+    } catch (const CorruptionError&) {
+      return fail_holder(std::current_exception());
+    }
+    partition_seconds_ += stopwatch.get_seconds();
+    round_.state.modify([&](RoundState& /*state*/) {
+      machine_->finish_read(*index);
+      unsent_bytes_ -= machine_->get_read(*index).bytes;
+    });
+  }
+}
+
+void BucketSender::send_read(PlannedRead& read, const sort::RangeTable& table, PartitionLane& lane) {
+  const std::shared_ptr<const Buffer> buffer = std::move(read.buffer);
+  const std::optional<sort::SliceSet>& dropped_slices = read.contents->dropped_slices;
+  const MutexLock lock(lane.mutex);
+  store_.visit_pages(read.pages, buffer.get(), [&](Bytes records) REQUIRES(lane.mutex) {
+    lane.partitioner->add_tagged_records(table, records, dropped_slices ? &*dropped_slices : nullptr);
+  });
+}
+
+void BucketSender::fail_holder(std::exception_ptr error) {
+  store_.fail(std::move(error));
+  end_sending();
+}
+
+// The member's merge has about as much left to write as it has left to send.
+void BucketSender::check_disks() {
+  std::vector<std::uint64_t> unread_bytes(declared_reads_.size());
+  const std::optional<std::size_t> disk_index =
+      round_.state.modify([&](RoundState& state) -> std::optional<std::size_t> {
+        if (!machine_) return std::nullopt;
+        for (std::size_t index = 0; index < unread_bytes.size(); ++index)
+          unread_bytes[index] = machine_->get_unread_bytes(index);
+        return slow_disk_detector_.find_slow_disk(stopwatch_.get_seconds(), state.machine.get_sender().get_policy(),
+                                                  unread_bytes, unsent_bytes_);
+      });
+  if (!disk_index) return;
+  fail_holder(std::make_exception_ptr(io::DiskFailedError(
+      "disk {} would need longer for bucket_bytes={} than their distribution",
+      round_.context.disks->get_disk(*disk_index).get_directory().string(), unread_bytes[*disk_index])));
+}
+
+void BucketSender::add_stage_times(pb::RoundResult& result) const {
+  pb::StageTime& time = *result.add_stage_times();
+  time.set_stage("send_buckets");
+  time.set_busy_seconds(std::max(0.0, partition_seconds_ - lanes_.get_page_wait_seconds()));
+  time.set_input_wait_seconds(read_wait_seconds_);
+  time.set_output_wait_seconds(lanes_.get_page_wait_seconds());
+}
+
+}  // namespace pipesort::worker

@@ -1,0 +1,57 @@
+#include "worker/round/partition_lanes.h"
+
+#include <list>
+
+#include "util/clock.h"
+#include "util/concurrency/blocked_time.h"
+
+namespace pipesort::worker {
+
+PartitionLanes::PartitionLanes(const Round& round, exchange::Exchange& exchange, const std::stop_token& stop)
+    : round_(round),
+      exchange_(exchange),
+      page_pool_(exchange.create_send_pool(round.settings.send_page_count, stop)),
+      lanes_(round.settings.partition_thread_count) {}
+
+std::span<PartitionLane> PartitionLanes::open(const std::stop_token& stop) {
+  for (PartitionLane& lane : lanes_) {
+    const MutexLock lock(lane.mutex);
+    sort::Partitioner::AcquirePage acquire = std::bind_front(&PartitionLanes::acquire_page, this, stop);
+    sort::Partitioner::SendPage send = std::bind_front(&exchange::Exchange::send, &exchange_);
+    if (round_.spec.kind() == pb::distribution_round) {
+      sort::PieceFramer& framer = lane.framer.emplace(round_.format.get_tagged_size(), acquire, send);
+      acquire = std::bind_front(&sort::PieceFramer::acquire_page, &framer);
+      send = std::bind_front(&sort::PieceFramer::send_page, &framer);
+    }
+    lane.partitioner.emplace(round_.shape.get_target_count(), acquire, send);
+  }
+  return lanes_;
+}
+
+// The lanes are locked first, because taking the marker opens the next step, whose pages could block the flush. The
+// analysis cannot follow a container of locks.
+exchange::Marker PartitionLanes::send_marker(const std::function<exchange::Marker()>& take_marker)
+    NO_THREAD_SAFETY_ANALYSIS {
+  std::list<MutexLock> locks;
+  for (PartitionLane& lane : lanes_) locks.emplace_back(lane.mutex);
+  const exchange::Marker marker = take_marker();
+  for (PartitionLane& lane : lanes_) lane.partitioner->flush();
+  exchange_.send_marker(marker);
+  return marker;
+}
+
+void PartitionLanes::release_memory() {
+  lanes_.clear();
+  page_pool_.reset();
+}
+
+Buffer PartitionLanes::acquire_page(const std::stop_token& stop) {
+  if (Buffer page = page_pool_->try_acquire()) return page;
+  const ScopedBlock block(Blocker::kGrants);
+  const Stopwatch stopwatch;
+  Buffer page = page_pool_->acquire(stop);
+  page_wait_seconds_ += stopwatch.get_seconds();
+  return page;
+}
+
+}  // namespace pipesort::worker

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "exchange/exchange.h"
+#include "sort/buckets/piece_page.h"
+#include "sort/partition/partitioner.h"
+#include "worker/round/round.h"
+
+namespace pipesort::worker {
+
+// The open pages of one thread that sends records. The mutex lets the thread that sends a marker flush them.
+struct PartitionLane {
+  Mutex mutex;
+  // Only in a distribution round.
+  std::optional<sort::PieceFramer> framer GUARDED_BY(mutex);
+  std::optional<sort::Partitioner> partitioner GUARDED_BY(mutex);
+};
+
+// The pages in which a member's threads pass records to the exchange.
+class PartitionLanes {
+ public:
+  // Waits for the memory of the pages. The references must outlive the object.
+  PartitionLanes(const Round& round, exchange::Exchange& exchange, const std::stop_token& stop);
+
+  // Call it once. A lane that waits for a page throws CancelledError after a request on `stop`.
+  std::span<PartitionLane> open(const std::stop_token& stop);
+  // Sends the partly filled pages, and then the marker that `take_marker` returns. The caller must not have locked a
+  // lane. Thread-safe.
+  exchange::Marker send_marker(const std::function<exchange::Marker()>& take_marker);
+  // Call it when the lanes are no longer used.
+  void release_memory();
+
+  // Thread-safe.
+  double get_page_wait_seconds() const { return page_wait_seconds_; }
+
+ private:
+  Buffer acquire_page(const std::stop_token& stop);
+
+  const Round& round_;
+  exchange::Exchange& exchange_;
+  std::shared_ptr<BufferPool> page_pool_;
+  std::vector<PartitionLane> lanes_;
+  std::atomic<double> page_wait_seconds_ = 0;
+};
+
+}  // namespace pipesort::worker
