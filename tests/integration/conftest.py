@@ -69,6 +69,9 @@ def cluster(module_cluster):
     yield module_cluster
     for name in module_cluster.list_datasets():
         module_cluster.run("rm", name)
+    if any(module_cluster.directory.glob("worker-*/disk-*/export/*")):
+        # This also ends the work of the garbage collector, which would race with the deletion below.
+        module_cluster.run("unexport", ".", "--older-than", "0s")
     for root_name in ("import", "export"):
         for root in module_cluster.directory.glob(f"worker-*/disk-*/{root_name}"):
             shutil.rmtree(root)
