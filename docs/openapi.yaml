@@ -35,7 +35,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/JobList"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job_id}:
-    parameters: [{name: job_id, in: path, required: true, schema: {type: string}}]
+    parameters: [{$ref: "#/components/parameters/job_id"}]
     get:
       operationId: get_job
       x-role: monitor
@@ -47,7 +47,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job_id}/cancel:
-    parameters: [{name: job_id, in: path, required: true, schema: {type: string}}]
+    parameters: [{$ref: "#/components/parameters/job_id"}]
     post:
       operationId: cancel_job
       x-role: writer
@@ -58,7 +58,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job_id}/allocations:
-    parameters: [{name: job_id, in: path, required: true, schema: {type: string}}]
+    parameters: [{$ref: "#/components/parameters/job_id"}]
     post:
       operationId: allocate_put_files
       x-role: writer
@@ -72,7 +72,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/PutAllocation"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job_id}/commit:
-    parameters: [{name: job_id, in: path, required: true, schema: {type: string}}]
+    parameters: [{$ref: "#/components/parameters/job_id"}]
     post:
       operationId: commit_put
       x-role: writer
@@ -84,6 +84,21 @@ paths:
         "200":
           description: Success
           content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ticket:
+    get:
+      operationId: get_ticket
+      x-role: monitor
+      summary: Issues a value for the header Pipesort-Ticket of one POST or DELETE, which then expires after 10 s.
+      parameters:
+        - name: replaces
+          in: query
+          description: "The ticket of the previous try, which becomes invalid. The status is 503 while that try is running."
+          schema: {$ref: "#/components/schemas/Id"}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/RequestTicket"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/plan:
     post:
@@ -324,6 +339,12 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: The file `token` of a credentials directory.}
   parameters:
+    job_id:
+      name: job_id
+      in: path
+      required: true
+      description: "ID for the latest attempt of the caller's job, or else of the only job with that ID. OWNER~ID and OWNER~ID~ATTEMPT name others."
+      schema: {type: string}
     wait_seconds:
       name: wait_seconds
       in: query
@@ -356,16 +377,21 @@ components:
           minimum: 0
           description: "The exit code of the command line."
         message: {type: string}
+    RequestTicket:
+      type: object
+      additionalProperties: false
+      properties:
+        ticket: {$ref: "#/components/schemas/Id"}
     JobRequest:
       type: object
       additionalProperties: false
       properties:
         job_id:
           type: string
-          description: "Generated if empty. The same ID with the same request attaches to the earlier job."
+          description: "Generated if empty. Each client has its own IDs. The same ID with the same request attaches to the earlier job."
         priority: {type: integer, description: "Higher values run first."}
         deadline_seconds: {type: number}
-        retry_failed: {type: boolean, description: "Runs a failed or outdated job again, as job_id.2 and so on."}
+        retry_failed: {type: boolean, description: "Runs another attempt of a failed or outdated job."}
         submission_id: {$ref: "#/components/schemas/Id", description: "Identifies a request that is sent again."}
         sort: {$ref: "#/components/schemas/SortRequest"}
         generate: {$ref: "#/components/schemas/GenerateRequest"}
@@ -381,6 +407,9 @@ components:
       additionalProperties: false
       properties:
         job_id: {type: string}
+        owner: {type: string, description: "The client whose job_id this is. It differs from submitted_by if another client has repeated the same command."}
+        attempt: {type: integer, minimum: 0, description: "Counts the attempts of the owner's job_id, from 1."}
+        is_unchanged: {type: boolean, description: "The attempt has found the result of an earlier one current, and has kept it."}
         kind: {type: string, description: "Name of the field that is set in JobRequest.kind."}
         state: {type: string, enum: [queued, running, succeeded, failed, cancelled]}
         request: {$ref: "#/components/schemas/JobRequest"}
