@@ -14,12 +14,12 @@ pb::StageTime make_stage_time(const std::string& stage, double busy_seconds) {
   return time;
 }
 
-// Returns the heap for the records of a block, their transposed form and their compressed form, and the prefixes and
-// ordinals of a packed block; or for the copy of a record that ends a slice.
+// Returns the heap for the records of a block, their two transposed forms, their compressed form, the state of zstd,
+// and the prefixes and ordinals of a packed block; or for the copy of a record that ends a slice.
 std::size_t get_block_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes) {
   const std::size_t page_size = choose_page_layout(format.get_tagged_size(), 100 * batch_bytes).page_size;
   if (page_size > kMaxCompressedPageSize) return page_size;
-  return kMaxBlockExpansion * (3 * page_size + page_size / format.get_tagged_size() * 2 * sizeof(std::uint64_t));
+  return kMaxBlockExpansion * (6 * page_size + page_size / format.get_tagged_size() * 2 * sizeof(std::uint64_t));
 }
 
 }  // namespace
