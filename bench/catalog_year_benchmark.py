@@ -56,6 +56,8 @@ def main() -> None:
     try:
         cluster.start("--nodes", 1)
         cluster.kill("coordinator", 0)
+        # The generated catalog would refuse this worker.
+        cluster.kill("worker", 0)
         generator = arguments.binary.with_name("catalog_year")
         subprocess.run([generator, str(arguments.nights), credentials, backup], check=True)
         original_config = Path(cluster.get_process("coordinator", 0)["config"])
@@ -71,6 +73,7 @@ def main() -> None:
             cluster.run("credentials", "rotate", "--directory", credentials)
         cluster.start()
         cluster.kill("coordinator", 0)
+        cluster.kill("worker", 0)
         measure_leader(cluster, config, "rotation")
     finally:
         cluster.destroy()

@@ -65,9 +65,6 @@ std::string ControlLink::run_connection(const std::string& address, const std::s
   pb::WorkerMessage outgoing;
   pb::Registration& registration = *outgoing.mutable_registration() = handler_.create_registration();
   for (const auto& entry : leaders_.get_leaders()) *registration.add_known_leaders() = entry.second;
-  *registration.mutable_worker_names() = leaders_.get_worker_names();
-  const net::RevocationTimes& revocations = leaders_.get_revocations();
-  registration.mutable_revocations()->mutable_revoked_unix_ms()->insert(revocations.begin(), revocations.end());
   registration.set_has_standby(coordinators_.size() > 1);
   channel->send(outgoing);
   Clock::time_point last_message_time = Clock::now();
@@ -102,15 +99,10 @@ std::optional<std::string> ControlLink::apply_message(const std::string& address
     }
     return "the registration was refused";
   }
-  if (!message.restored_prefix().empty()) {
-    leaders_.record_restore(message.catalog_id(), message.restored_prefix(), message.restored_unix_ms());
-  }
-  leaders_.add_revocations(message.revocations());
   if (!leaders_.accept_leader(message.catalog_id(), message.leader_revision(), message.catalog_version())) {
     return fmt::format("leader_revision={} is below {}", message.leader_revision(),
                        leaders_.get_leaders().at(message.catalog_id()).leader_revision());
   }
-  if (message.has_worker_names()) leaders_.set_worker_names(message.worker_names());
   if (message.failure_timeout_ms() > 0) failure_timeout_ = std::chrono::milliseconds(message.failure_timeout_ms());
   if (!std::exchange(is_registered_, true)) {
     spdlog::info("coordinator_connected address={} leader_revision={}", address, message.leader_revision());

@@ -47,8 +47,7 @@ WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop
       round_service_(transport_),
       hardware_(config_, disks_, *arena_, stop),
       root_mounts_(disks_, list_roots(config_)),
-      leaders_([this] { return list_usable_directories(disks_); },
-               net::load_credentials(config_.credentials_directory).token),
+      leaders_([this] { return list_usable_directories(disks_); }),
       link_(transport_, config_.coordinators, leaders_, *this),
       tasks_(
           std::move(factory), [this] { return measure_usage(disks_, transport_); },
@@ -142,9 +141,11 @@ void WorkerNode::reclaim_transfer_memory() {
 void WorkerNode::handle_message(pb::CoordinatorMessage message) {
   const std::chrono::milliseconds failure_timeout(message.failure_timeout_ms());
   if (message.has_active_leases()) peer_service_.set_active_leases(message.active_leases());
-  if (message.has_revocations()) {
-    const auto& times = message.revocations().revoked_unix_ms();
-    net::set_revocations(transport_, {times.begin(), times.end()});
+  if (message.has_listed_tokens()) {
+    net::TokenSet tokens;
+    for (const pb::ListedToken& token : message.listed_tokens().tokens())
+      tokens.emplace(token.name(), token.token_id());
+    net::set_listed_tokens(transport_, std::move(tokens));
   }
   peer_service_.handle_leader_message();
   commands_.set_catalog_id(message.catalog_id());

@@ -1,6 +1,8 @@
 #include <sys/stat.h>
 
+#include "cli/argument_parsers.h"
 #include "cli/commands/commands.h"
+#include "cli/text_output.h"
 #include "coordinator/server/run_coordinator.h"
 #include "net/security/credentials.h"
 #include "util/error.h"
@@ -67,8 +69,27 @@ void add_catalog_command(Context& context, Command group, const std::string& nam
   command.add_path("PATH", "", "The backup file", *backup_path).require();
   command.set_action([&context, name, config_path, backup_path, operation] {
     const std::size_t entry_count = operation(*config_path, *backup_path);
+    const std::string next_step =
+        name == "restore" ? "start the coordinators, and then run `pipesort catalog adopt --workers N`\n" : "";
     context.print_committed_result(format_json(Json{{"entry_count", entry_count}}),
-                                   fmt::format("catalog {} finished: {} entries\n", name, entry_count));
+                                   fmt::format("catalog {} finished: {} entries\n{}", name, entry_count, next_step));
+  });
+}
+
+void add_adopt_command(Context& context, Command group) {
+  const Command command = context.add_client_command(
+      group, "adopt", "Confirm the workers of a restored or new catalog, and admit those of another one",
+      {"catalog adopt --workers 400"});
+  const auto request = std::make_shared<pb::AdoptRequest>();
+  command
+      .add_option(
+          "--workers", "N", "The number of the cluster's workers, including those that are down",
+          [request](const std::string& value) { request->set_worker_count(make_range_parser(1, UINT32_MAX)(value)); })
+      .require();
+  command.set_action([&context, request] {
+    context.get_api().adopt_workers(*request, context.get_stop_token());
+    const pb::NodeList list = context.get_api().list_nodes(context.get_stop_token());
+    context.print_committed_result(list, format_node_list(list));
   });
 }
 
@@ -93,13 +114,14 @@ void add_service_commands(Context& context, Command root) {
                           run_credentials_rotate);
   add_token_commands(context, credentials);
 
-  const Command catalog = root.add_command("catalog", "Back up or restore the catalog",
+  const Command catalog = root.add_command("catalog", "Back up or restore the catalog, or confirm its workers",
                                            {"catalog backup --config /etc/pipesort/coordinator.toml catalog.bak"});
   catalog.require_command();
   add_catalog_command(context, catalog, "backup", "Write a consistent snapshot of the catalog",
                       coordinator::back_up_catalog);
   add_catalog_command(context, catalog, "restore", "Load a snapshot into an empty catalog",
                       coordinator::restore_catalog);
+  add_adopt_command(context, catalog);
 }
 
 }  // namespace pipesort::cli

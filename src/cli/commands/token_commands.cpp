@@ -1,8 +1,10 @@
 #include <iostream>
+#include <limits>
 
 #include "cli/argument_parsers.h"
 #include "cli/commands/commands.h"
 #include "cli/text_output.h"
+#include "io/paths.h"
 #include "net/security/credentials.h"
 #include "util/json.h"
 
@@ -11,6 +13,7 @@ namespace {
 
 struct CreateArguments {
   std::string directory;
+  std::string cluster_path;
   std::string name;
   net::ClientRole role = net::ClientRole::kMonitor;
   std::string output_directory;
@@ -28,15 +31,39 @@ std::string describe_names(const net::TokenLimits& limits, net::Access access) {
   return prefixes.empty() ? "all names" : fmt::format("names that begin with {}", fmt::join(prefixes, " or "));
 }
 
+// The request presents the credentials from which the token is derived, so no other cluster lists it.
+client::ClientConfig select_cluster(Context& context, const CreateArguments& arguments) {
+  std::filesystem::path path = arguments.cluster_path;
+  if (io::probe_file_type(path) == S_IFDIR) path /= "client.toml";
+  const std::filesystem::path sibling_path = std::filesystem::path(arguments.directory) / ".." / "client.toml";
+  if (path.empty() && io::is_accessible(sibling_path)) path = sibling_path;
+  client::ClientConfig config = path.empty() ? context.get_config() : client::load_client_config(path);
+  config.credentials_directory = arguments.directory;
+  return config;
+}
+
+std::string list_new_token(Context& context, const CreateArguments& arguments) {
+  const net::TokenLimits& limits = arguments.limits;
+  // These throw for bad arguments, before the catalog lists a token that nobody would get.
+  net::format_claims(arguments.name, arguments.role, std::numeric_limits<std::int64_t>::max(), limits);
+  net::load_credentials(arguments.directory);
+  net::require_empty_directory(arguments.output_directory);
+  pb::CreateTokenRequest request;
+  request.set_role(std::string(net::get_role_name(arguments.role)));
+  request.mutable_read_prefixes()->Add(limits.read_prefixes.begin(), limits.read_prefixes.end());
+  request.mutable_write_prefixes()->Add(limits.write_prefixes.begin(), limits.write_prefixes.end());
+  if (limits.max_priority) request.set_max_priority(*limits.max_priority);
+  const std::stop_token stop = context.get_stop_token();
+  return client::ApiClient(select_cluster(context, arguments)).create_token(arguments.name, request, stop).claims();
+}
+
 void run_create(Context& context, const CreateArguments& arguments) {
   const net::TokenLimits& limits = arguments.limits;
   const std::string_view role = net::get_role_name(arguments.role);
   if (arguments.role != net::ClientRole::kWriter && (!limits.write_prefixes.empty() || limits.max_priority)) {
     throw InvalidInputError("--write-prefix and --max-priority need role=writer, but role={}", role);
   }
-  net::create_client_credentials(arguments.directory,
-                                 net::format_claims(arguments.name, arguments.role, get_unix_ms(), limits),
-                                 arguments.output_directory);
+  net::create_client_credentials(arguments.directory, list_new_token(context, arguments), arguments.output_directory);
   std::string text =
       fmt::format("created credentials for {} {} in {}; make that the credentials_directory of its client.toml\n", role,
                   arguments.name, arguments.output_directory);
@@ -57,6 +84,9 @@ void add_create_command(Context& context, Command group) {
   context.add_output_options(command);
   const auto arguments = std::make_shared<CreateArguments>();
   command.add_path("--directory", "DIR", "The cluster's credentials directory", arguments->directory).require();
+  command.add_path("--cluster", "FILE",
+                   "The cluster's client.toml (default: that beside DIR, or else $PIPESORT_CLUSTER)",
+                   arguments->cluster_path);
   command.add_option("--role", "ROLE", "monitor, reader or writer", arguments->role, parse_role).require();
   command.add_string("--name", "NAME", "For the audit log, and for revoking it", arguments->name).require();
   command.add_path("--output", "CLIENT_DIR", "The directory to create", arguments->output_directory).require();
@@ -73,10 +103,10 @@ void add_create_command(Context& context, Command group) {
 
 void run_revoke(Context& context, const std::string& name) {
   net::validate_client_name(name);
-  const pb::ClientStatus status = context.get_api().revoke_client(name, get_unix_ms(), context.get_stop_token());
+  const pb::ClientStatus status = context.get_api().revoke_client(name, 0, context.get_stop_token());
   if (status.role().empty()) {
     std::cerr << "pipesort: warning: no token named " << name
-              << " has ever been used; compare the name with `credentials token list`\n";
+              << " is known; compare the name with `credentials token list`\n";
   }
   context.print_committed_result(status, fmt::format("revoked the tokens named {}\n", name));
 }
@@ -89,7 +119,7 @@ void add_token_commands(Context& context, Command credentials) {
   group.require_command();
   add_create_command(context, group);
 
-  context.add_client_command(group, "list", "List the names that have been used or revoked", {"credentials token list"})
+  context.add_client_command(group, "list", "List the names of the clients", {"credentials token list"})
       .set_action([&context] {
         const pb::ClientList list = context.get_api().list_clients(context.get_stop_token());
         context.print_result(list, format_client_list(list));

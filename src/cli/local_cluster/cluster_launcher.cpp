@@ -1,6 +1,7 @@
 #include "cli/local_cluster/cluster_launcher.h"
 
 #include <deque>
+#include <iostream>
 #include <optional>
 #include <sstream>
 
@@ -69,6 +70,7 @@ class Launcher {
       terminate_in_order(started_);
       throw;
     }
+    if (!refusal_.empty()) std::cerr << "pipesort: warning: " << refusal_ << '\n';
     return table_;
   }
 
@@ -119,7 +121,8 @@ class Launcher {
     }
   }
 
-  // Returns the pid of each live worker by name, or nothing if there is no leader.
+  // Returns the pid of each live or refused worker by name, or nothing if there is no leader. The latter keep
+  // running, so that `catalog adopt` can admit them.
   std::optional<std::map<std::string, pid_t>> fetch_worker_pids() {
     is_measuring_network_ = false;
     try {
@@ -128,6 +131,12 @@ class Launcher {
       std::map<std::string, pid_t> pids;
       for (const pb::NodeStatus& node : list.nodes()) {
         if (node.state() != pb::NodeStatus::down) pids[node.name()] = static_cast<pid_t>(node.process_id());
+      }
+      refusal_.clear();
+      const pb::CatalogStatus catalog = api_.get_catalog_status(stop_);
+      for (const pb::RefusedWorker& worker : catalog.refused_workers()) {
+        pids.try_emplace(worker.name(), static_cast<pid_t>(worker.process_id()));
+        refusal_ = worker.reason();
       }
       return pids;
     } catch (const UnavailableError&) {
@@ -161,6 +170,7 @@ class Launcher {
   client::ApiClient api_;
   // As of the latest poll.
   bool is_measuring_network_ = false;
+  std::string refusal_;
 };
 
 }  // namespace

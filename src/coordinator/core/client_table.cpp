@@ -1,65 +1,103 @@
 #include "coordinator/core/client_table.h"
 
+#include "coordinator/store/token_records.h"
 #include "util/utf8.h"
 
 namespace pipesort::coordinator {
 namespace {
 
-// A revocation also covers the tokens that are created until its time has come.
-constexpr std::int64_t kMaxClockSkewMs = std::int64_t{24} * 3600 * 1000;
+// Above the ID of any dated token.
+constexpr std::uint64_t kMinRandomTokenId = std::uint64_t{1} << 62;
 
-constexpr std::int64_t kClockToleranceMs = 2000;
-
-// In place of the time of a restore. The workers must be able to return to their previous catalog, because the new one
-// may stem from a mistyped catalog_prefix.
-constexpr std::int64_t kNotRestoredUnixMs = -1;
-
-pb::Revocations encode_revocations(const net::RevocationTimes& times) {
-  pb::Revocations revocations;
-  revocations.mutable_revoked_unix_ms()->insert(times.begin(), times.end());
-  return revocations;
-}
+// Up to release 0.5.0, the record with this name had the time of the latest restore or loss of the catalog.
+constexpr const char* kAllClientNames = "*";
 
 }  // namespace
 
-ClientTable::ClientTable(TermState& term, Membership& membership, const std::vector<pb::ClientStatus>& records)
+ClientTable::ClientTable(TermState& term, Membership& membership, catalog::CatalogEntries& entries)
     : term_(term), membership_(membership) {
-  for (const pb::ClientStatus& record : records) clients_[record.name()] = record;
-  if (is_catalog_restored()) {
-    // A restore by release 0.4.1 has set only revoked_unix_ms.
-    const pb::ClientStatus& restore = clients_.at(net::kAllClientNames);
-    membership_.mark_catalog_restored(std::max(restore.created_unix_ms(), restore.revoked_unix_ms()));
+  for (const pb::ClientStatus& status : take_catalog_entries<pb::ClientStatus>(entries, kClientPrefix))
+    clients_[status.name()] = status;
+  for (const pb::ListedToken& token : take_catalog_entries<pb::ListedToken>(entries, kTokenPrefix))
+    tokens_.emplace(token.name(), token.token_id());
+  const auto all_clients = clients_.extract(kAllClientNames);
+  if (const auto entry = entries.find(kDatedTokensKey); entry != entries.end()) {
+    dated_tokens_ = parse_catalog_entry<pb::DatedTokenRange>(*entry);
+  } else {
+    if (all_clients) dated_tokens_.set_min_token_id(all_clients.mapped().revoked_unix_ms());
+    stage_upgrade();
   }
-  membership_.set_revocations(encode_revocations(list_revocations()));
+  announce_tokens();
 }
 
-// A token from a fast clock can be older than a revocation that precedes its creation time. Workers need not learn of
-// it, since the leader has signed nothing for it.
-void ClientTable::check_creation_time(const net::ClientIdentity& client) {
+// The catalog knows only the newest used token of each name, so the range has to stand for all others. A catalog that
+// no worker has joined is new, and may have taken the place of one with revocations.
+void ClientTable::stage_upgrade() {
+  const bool is_new = membership_.get_workers().empty();
+  const std::int64_t unix_ms = term_.environment.get_unix_ms();
+  if (!is_new) dated_tokens_.set_max_token_id(unix_ms);
+  term_.catalog.put(kDatedTokensKey, dated_tokens_);
+  for (auto& [name, status] : clients_) {
+    status.set_revoked_unix_ms(std::max(status.revoked_unix_ms(), dated_tokens_.min_token_id()));
+    const std::int64_t token_id = status.created_unix_ms();
+    if (is_new) set_revocation_time(status, unix_ms);
+    if (token_id > status.revoked_unix_ms() && std::ranges::count(status.postdated_unix_ms(), token_id) == 0)
+      stage_token(name, token_id);
+    term_.catalog.put(make_catalog_key(kClientPrefix, name), status);
+  }
+}
+
+pb::CreatedToken ClientTable::create_token(const std::string& name, const pb::CreateTokenRequest& request) {
+  const std::optional<net::ClientRole> role = net::parse_client_role(request.role());
+  if (!role) throw InvalidInputError("role={:?} is not one of monitor, reader and writer", request.role());
+  // The leader chooses it, so that a delayed or repeated request cannot list a revoked token again.
+  const auto token_id =
+      static_cast<std::int64_t>(kMinRandomTokenId + term_.environment.generate_id() % kMinRandomTokenId);
+  net::ClientIdentity client{.name = name, .role = *role, .token_id = token_id};
+  client.limits.read_prefixes.assign(request.read_prefixes().begin(), request.read_prefixes().end());
+  client.limits.write_prefixes.assign(request.write_prefixes().begin(), request.write_prefixes().end());
+  if (request.has_max_priority()) client.limits.max_priority = request.max_priority();
+  pb::CreatedToken token;
+  token.set_claims(net::format_claims(name, *role, token_id, client.limits));
+  const pb::ClientStatus& status = clients_[name];
+  stage_token(name, token_id);
+  stage_status(client,
+               std::max({term_.environment.get_unix_ms(), status.created_unix_ms() + 1, status.revoked_unix_ms() + 1}));
+  term_.catalog.commit();
+  announce_tokens();
+  return token;
+}
+
+bool ClientTable::is_valid_dated_token(const net::ClientIdentity& client) const {
+  if (client.token_id <= dated_tokens_.min_token_id() || client.token_id > dated_tokens_.max_token_id()) return false;
+  const auto entry = clients_.find(client.name);
+  return entry == clients_.end() || (client.token_id > entry->second.revoked_unix_ms() &&
+                                     std::ranges::count(entry->second.postdated_unix_ms(), client.token_id) == 0);
+}
+
+void ClientTable::admit_client(const net::ClientIdentity& client) {
+  if (client.is_listed(tokens_)) return;
+  if (!is_valid_dated_token(client)) throw client.make_revocation_error();
+  stage_token(client.name, client.token_id);
+  stage_status(client, /*created_unix_ms=*/client.token_id);
+  term_.catalog.commit();
+  announce_tokens();
+}
+
+void ClientTable::stage_token(const std::string& name, std::int64_t token_id) {
+  tokens_.emplace(name, token_id);
+  pb::ListedToken token;
+  token.set_name(name);
+  token.set_token_id(token_id);
+  term_.catalog.put(make_token_key(name, token_id), token);
+}
+
+void ClientTable::stage_status(const net::ClientIdentity& client, std::int64_t created_unix_ms) {
   pb::ClientStatus& status = clients_[client.name];
+  if (created_unix_ms <= status.created_unix_ms()) return;
   status.set_name(client.name);
-  if (std::ranges::count(status.postdated_unix_ms(), client.created_unix_ms) == 0) {
-    const bool has_revocation = status.revoked_unix_ms() > 0 || has_previous_catalog();
-    const std::int64_t max_unix_ms =
-        std::max(term_.environment.get_unix_ms() + kClockToleranceMs, status.created_unix_ms());
-    if (!has_revocation || client.created_unix_ms <= max_unix_ms) return;
-    status.add_postdated_unix_ms(client.created_unix_ms);
-    term_.catalog.put(make_catalog_key(kClientPrefix, client.name), status);
-    term_.catalog.commit();
-  }
-  throw net::AuthenticationError(
-      "the token of client {} is revoked, because its created_unix_ms={} was ahead of the leader's clock and the name "
-      "has been revoked before; correct the clocks, and create a new token",
-      client.name, client.created_unix_ms);
-}
-
-void ClientTable::stage_use(const net::ClientIdentity& client) {
-  client.check_not_revoked(list_revocations());
-  check_creation_time(client);
-  pb::ClientStatus& status = clients_[client.name];
-  if (client.created_unix_ms <= status.created_unix_ms()) return;
   status.set_role(std::string(net::get_role_name(client.role)));
-  status.set_created_unix_ms(client.created_unix_ms);
+  status.set_created_unix_ms(created_unix_ms);
   const net::TokenLimits& limits = client.limits;
   status.clear_read_prefixes();
   status.clear_write_prefixes();
@@ -70,75 +108,37 @@ void ClientTable::stage_use(const net::ClientIdentity& client) {
   term_.catalog.put(make_catalog_key(kClientPrefix, client.name), status);
 }
 
-pb::ClientStatus ClientTable::stage_revocation(const std::string& name, std::int64_t caller_unix_ms) {
+pb::ClientStatus ClientTable::revoke_tokens(const std::string& name) {
   net::validate_client_name(name);
-  const std::int64_t unix_ms = term_.environment.get_unix_ms();
-  if (caller_unix_ms > unix_ms + kMaxClockSkewMs) {
-    throw InvalidInputError("unix_ms={} is more than a day ahead of the leader's unix_ms={}", caller_unix_ms, unix_ms);
-  }
-  return stage_revocation_until(name, std::max(unix_ms, caller_unix_ms));
-}
-
-bool ClientTable::is_catalog_restored() const {
-  return has_previous_catalog() && clients_.at(net::kAllClientNames).created_unix_ms() != kNotRestoredUnixMs;
-}
-
-void ClientTable::stage_catalog_loss() {
-  clients_[net::kAllClientNames].set_created_unix_ms(kNotRestoredUnixMs);
-  stage_revocation_until(net::kAllClientNames, term_.environment.get_unix_ms());
-}
-
-pb::ClientStatus ClientTable::stage_revocation_until(const std::string& name, std::int64_t unix_ms) {
-  const pb::ClientStatus& status = clients_[name];
-  stage_revoked_time(name, std::max({unix_ms, status.created_unix_ms(), status.revoked_unix_ms()}));
-  stage_announcement();
+  std::erase_if(tokens_, [&](const auto& token) {
+    if (token.first == name) term_.catalog.erase(make_token_key(name, token.second));
+    return token.first == name;
+  });
+  pb::ClientStatus& status = clients_[name];
+  status.set_name(name);
+  // That covers the dated tokens which are not listed yet, even if the clock has gone back.
+  set_revocation_time(status, std::max(term_.environment.get_unix_ms(), dated_tokens_.max_token_id()));
+  term_.catalog.put(make_catalog_key(kClientPrefix, name), status);
+  membership_.stage_catalog_version();
+  term_.catalog.commit();
+  announce_tokens();
   return status;
 }
 
-bool ClientTable::stage_reported_revocations(const pb::Revocations& revocations) {
-  const auto get_revoked_unix_ms = [this](const std::string& name) -> std::int64_t {
-    return clients_.contains(name) ? clients_.at(name).revoked_unix_ms() : 0;
-  };
-  bool has_changed = false;
-  for (const auto& [name, unix_ms] : revocations.revoked_unix_ms()) {
-    if (unix_ms <= std::max(get_revoked_unix_ms(name), get_revoked_unix_ms(net::kAllClientNames))) continue;
-    stage_revoked_time(name, unix_ms);
-    has_changed = true;
+void ClientTable::announce_tokens() {
+  pb::ListedTokens list;
+  for (const auto& [name, token_id] : tokens_) {
+    pb::ListedToken& token = *list.add_tokens();
+    token.set_name(name);
+    token.set_token_id(token_id);
   }
-  if (has_changed) stage_announcement();
-  return has_changed;
-}
-
-void ClientTable::stage_revoked_time(const std::string& name, std::int64_t unix_ms) {
-  pb::ClientStatus& status = clients_[name];
-  status.set_name(name);
-  status.set_revoked_unix_ms(unix_ms);
-  term_.catalog.put(make_catalog_key(kClientPrefix, name), status);
-}
-
-void ClientTable::stage_announcement() {
-  membership_.stage_catalog_version();
-  term_.catalog.run_after_commit([this] { membership_.set_revocations(encode_revocations(list_revocations())); });
+  membership_.set_listed_tokens(std::move(list));
 }
 
 pb::ClientList ClientTable::list_clients() const {
   pb::ClientList list;
-  const auto all = clients_.find(net::kAllClientNames);
-  for (auto [name, status] : clients_) {
-    if (name == net::kAllClientNames) continue;
-    if (all != clients_.end())
-      status.set_revoked_unix_ms(std::max(status.revoked_unix_ms(), all->second.revoked_unix_ms()));
-    *list.add_clients() = status;
-  }
+  for (const auto& [name, status] : clients_) *list.add_clients() = status;
   return list;
-}
-
-net::RevocationTimes ClientTable::list_revocations() const {
-  net::RevocationTimes revocations;
-  for (const auto& [name, status] : clients_) {
-    if (status.revoked_unix_ms() > 0) revocations[name] = status.revoked_unix_ms();
-  }
-  return revocations;
 }
 
 }  // namespace pipesort::coordinator

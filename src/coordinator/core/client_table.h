@@ -7,41 +7,43 @@
 
 namespace pipesort::coordinator {
 
-// The names of the client tokens that have been used or revoked. Tokens are created without the coordinator.
+// The list of valid tokens, and the status of each client name. Each method commits its changes, and then sends the
+// list to the workers.
 class ClientTable {
  public:
-  ClientTable(TermState& term, Membership& membership, const std::vector<pb::ClientStatus>& records);
-  // Takes its entries out of `entries`.
-  ClientTable(TermState& term, Membership& membership, catalog::CatalogEntries& entries)
-      : ClientTable(term, membership, take_catalog_entries<pb::ClientStatus>(entries, kClientPrefix)) {}
+  // Takes its entries out of `entries`. Stages the upgrade of a catalog of a release up to 0.5.0.
+  ClientTable(TermState& term, Membership& membership, catalog::CatalogEntries& entries);
 
-  // Stages the first use of a token. Throws AuthenticationError if it has been revoked.
-  void stage_use(const net::ClientIdentity& client);
-  // Revokes the tokens with `name` that were created until now, by this clock or by that of `caller_unix_ms`. Workers
-  // learn of it after the commit. Throws InvalidInputError.
-  pb::ClientStatus stage_revocation(const std::string& name, std::int64_t caller_unix_ms);
+  // Lists a token with a new ID. Throws InvalidInputError.
+  pb::CreatedToken create_token(const std::string& name, const pb::CreateTokenRequest& request);
+  // Throws AuthenticationError unless the token is listed, or is a dated one that is listed now.
+  void admit_client(const net::ClientIdentity& client);
+  // Removes all tokens with `name` from the list. Throws InvalidInputError.
+  pb::ClientStatus revoke_tokens(const std::string& name);
 
-  // For a new catalog whose workers have had another one, with revocations that it lacks. Revokes all tokens.
-  void stage_catalog_loss();
-
-  // Adds the revocations that a worker has learned from other catalogs, such as the right one after a start under a
-  // wrong catalog_prefix. Returns whether this catalog lacked any.
-  bool stage_reported_revocations(const pb::Revocations& revocations);
-
-  bool is_catalog_restored() const;
-  // Whether the catalog was restored or follows a lost one. Both leave a revocation of all names.
-  bool has_previous_catalog() const { return clients_.contains(net::kAllClientNames); }
   pb::ClientList list_clients() const;
 
+  // BEGIN of the interface that the remaining callers use.
+  void stage_use(const net::ClientIdentity& client) { admit_client(client); }
+  pb::ClientStatus stage_revocation(const std::string& name, std::int64_t) { return revoke_tokens(name); }
+  void stage_catalog_loss() {}
+  bool stage_reported_revocations(const pb::Revocations&) { return false; }
+  bool is_catalog_restored() const { return false; }
+  bool has_previous_catalog() const { return true; }
+  // END of that interface.
+
  private:
-  void check_creation_time(const net::ClientIdentity& client);
-  pb::ClientStatus stage_revocation_until(const std::string& name, std::int64_t unix_ms);
-  void stage_revoked_time(const std::string& name, std::int64_t unix_ms);
-  void stage_announcement();
-  net::RevocationTimes list_revocations() const;
+  void stage_upgrade();
+  bool is_valid_dated_token(const net::ClientIdentity& client) const;
+  void stage_token(const std::string& name, std::int64_t token_id);
+  // Describes the client's name by this token, unless it has a newer one.
+  void stage_status(const net::ClientIdentity& client, std::int64_t created_unix_ms);
+  void announce_tokens();
 
   TermState& term_;
   Membership& membership_;
+  net::TokenSet tokens_;
+  pb::DatedTokenRange dated_tokens_;
   std::map<std::string, pb::ClientStatus> clients_;
 };
 

@@ -29,16 +29,8 @@ bool has_corrupt_partition(const Dataset& dataset) {
 DatasetRegistry::DatasetRegistry(TermState& term, Membership& membership, TaskDispatcher& tasks,
                                  GarbageCollector& collector, catalog::CatalogEntries& entries)
     : term_(term), membership_(membership), tasks_(tasks), collector_(collector) {
-  std::vector<std::uint64_t> reinstated_ids;
-  for (const pb::RetiredDataset& retired : take_catalog_entries<pb::RetiredDataset>(entries, kRetiredPrefix)) {
+  for (const pb::RetiredDataset& retired : take_catalog_entries<pb::RetiredDataset>(entries, kRetiredPrefix))
     retired_ids_.insert(retired.dataset_id());
-    if (!retired.has_provisional_catalog_id()) continue;
-    if (retired.provisional_catalog_id() == term_.catalog_id) {
-      provisional_ids_.insert(retired.dataset_id());
-    } else {
-      reinstated_ids.push_back(retired.dataset_id());
-    }
-  }
   std::vector<catalog::CatalogEntries::value_type> manifests;
   for (auto entry = entries.lower_bound(std::string(kDatasetPrefix));
        entry != entries.end() && entry->first.starts_with(kDatasetPrefix); entry = entries.erase(entry)) {
@@ -52,29 +44,8 @@ DatasetRegistry::DatasetRegistry(TermState& term, Membership& membership, TaskDi
     datasets_[dataset->get_id()] = dataset;
     if (!retired_ids_.contains(dataset->get_id())) ids_by_name_[dataset->get_header().name()] = dataset->get_id();
   }
-  std::ranges::sort(reinstated_ids, {}, [this](std::uint64_t dataset_id) {
-    return datasets_.at(dataset_id)->get_header().created_unix_ms();
-  });
-  for (const std::uint64_t dataset_id : reinstated_ids) stage_reinstatement(dataset_id);
   clear_unlisted_damage();
   update_conditions();
-}
-
-void DatasetRegistry::stage_reinstatement(std::uint64_t dataset_id) {
-  Dataset& dataset = *datasets_.at(dataset_id);
-  const std::string previous_name = dataset.get_header().name();
-  if (has_name(previous_name)) {
-    pb::Manifest manifest = *dataset.get_manifest();
-    manifest.mutable_header()->set_name("restored-" + format_id(dataset_id));
-    term_.catalog.put(make_catalog_key(kDatasetPrefix, dataset_id), pack_manifest(manifest));
-    dataset.set_manifest(std::move(manifest));
-  }
-  ids_by_name_[dataset.get_header().name()] = dataset_id;
-  retired_ids_.erase(dataset_id);
-  term_.catalog.erase(make_catalog_key(kRetiredPrefix, dataset_id));
-  term_.record_event("", "dataset_reinstated",
-                     fmt::format("dataset {} is listed as {}, because a revoked token may have removed or replaced it",
-                                 previous_name, dataset.get_header().name()));
 }
 
 // The previous leader may have committed the removal of a replica, but not the record of its worker.
@@ -84,7 +55,7 @@ void DatasetRegistry::clear_unlisted_damage() {
       const DatasetPin dataset = find_by_id(damage.dataset_id());
       const pb::DataFile* file = dataset ? dataset->find_file(file_id) : nullptr;
       if (file == nullptr || std::ranges::count(file->replicas(), name, &pb::Replica::worker) == 0)
-        membership_.set_replica_bad(name, file_id, false);
+        membership_.get_damage().set_replica_bad(name, file_id, false);
     }
   }
 }
@@ -137,20 +108,13 @@ void DatasetRegistry::update_conditions() {
 
 std::vector<DatasetPin> DatasetRegistry::list_all() const {
   std::vector<DatasetPin> datasets = list_named();
-  for (const std::uint64_t dataset_id : retired_ids_) {
-    if (!is_deletion_deferred(dataset_id)) datasets.push_back(datasets_.at(dataset_id));
-  }
+  for (const std::uint64_t dataset_id : retired_ids_) datasets.push_back(datasets_.at(dataset_id));
   return datasets;
-}
-
-bool DatasetRegistry::is_deletion_deferred(std::uint64_t dataset_id) const {
-  return provisional_ids_.contains(dataset_id) && datasets_.at(dataset_id).use_count() == 1;
 }
 
 std::set<std::string> DatasetRegistry::list_remaining_datasets(const std::string& worker) const {
   std::set<std::string> names;
   for (const auto& [dataset_id, dataset] : datasets_) {
-    if (is_deletion_deferred(dataset_id)) continue;
     const pb::DatasetHeader& header = dataset->get_header();
     const bool is_listed = !dataset->get_replicas(worker).empty() &&
                            (dataset->is_condition_pending(membership_) ||
@@ -169,7 +133,7 @@ std::set<std::string> DatasetRegistry::list_dependent_datasets(const std::string
   std::set<std::string> names;
   if (membership_.is_awaiting_workers()) return names;
   for (const auto& [dataset_id, dataset] : datasets_) {
-    if (is_deletion_deferred(dataset_id) || dataset->is_condition_pending(membership_)) continue;
+    if (dataset->is_condition_pending(membership_)) continue;
     const auto surplus = surplus_replicas_.find(dataset_id);
     if (dataset->get_condition(membership_).needed_draining_workers.contains(worker) ||
         (surplus != surplus_replicas_.end() && surplus->second.has_files(worker) &&
@@ -185,12 +149,12 @@ void DatasetRegistry::stage_manifest(const DatasetPin& dataset, bool keeps_files
   collector_.stage_publication(dataset, keeps_files);
 }
 
-void DatasetRegistry::stage_publication(pb::Manifest manifest, bool is_named_client) {
+void DatasetRegistry::stage_publication(pb::Manifest manifest) {
   ++publication_count_;
   record_rack_balance(membership_.get_workers(), *manifest.mutable_header());
   const auto dataset = std::make_shared<Dataset>(std::move(manifest));
   const std::string& name = dataset->get_header().name();
-  if (has_name(name)) stage_retirement(name, is_named_client);
+  if (has_name(name)) stage_retirement(name);
   datasets_[dataset->get_id()] = dataset;
   ids_by_name_[name] = dataset->get_id();
   stage_manifest(dataset, /*keeps_files=*/false);
@@ -238,40 +202,26 @@ void DatasetRegistry::record_moved_replicas(const Dataset& previous, const Datas
         if (!is_new) changed_replicas.erase(entry);
       }
     }
-    for (const auto& replica : changed_replicas) membership_.set_replica_bad(name, replica.first, false);
+    for (const auto& replica : changed_replicas) membership_.get_damage().set_replica_bad(name, replica.first, false);
   }
 }
 
-void DatasetRegistry::stage_retirement(const std::string& name, bool is_named_client) {
+void DatasetRegistry::stage_retirement(const std::string& name) {
   const std::uint64_t dataset_id = get_by_name(name)->get_id();
-  if (is_named_client && membership_.may_catalog_be_outdated()) {
-    provisional_ids_.insert(dataset_id);
-    term_.record_event("", "deletion_deferred",
-                       fmt::format("the files of dataset {} with id={} stay until most workers have registered", name,
-                                   format_id(dataset_id)));
-  }
-  stage_retired_record(dataset_id);
+  pb::RetiredDataset retired;
+  retired.set_dataset_id(dataset_id);
+  term_.catalog.put(make_catalog_key(kRetiredPrefix, dataset_id), retired);
   retired_ids_.insert(dataset_id);
   ids_by_name_.erase(name);
 }
 
-void DatasetRegistry::stage_retired_record(std::uint64_t dataset_id) {
-  pb::RetiredDataset retired;
-  retired.set_dataset_id(dataset_id);
-  if (provisional_ids_.contains(dataset_id)) retired.set_provisional_catalog_id(term_.catalog_id);
-  term_.catalog.put(make_catalog_key(kRetiredPrefix, dataset_id), retired);
-}
-
 void DatasetRegistry::stage_unpinned_deletions() {
-  if (!membership_.may_catalog_be_outdated()) {
-    for (const std::uint64_t dataset_id : std::exchange(provisional_ids_, {})) stage_retired_record(dataset_id);
-  }
   std::erase_if(retired_ids_, [this](std::uint64_t dataset_id) {
     const std::shared_ptr<Dataset>& dataset = datasets_.at(dataset_id);
-    if (dataset.use_count() > 1 || provisional_ids_.contains(dataset_id)) return false;
+    if (dataset.use_count() > 1) return false;
     for (const auto& [name, worker] : membership_.get_workers()) {
       for (const Dataset::HeldReplica& held : dataset->get_replicas(name)) {
-        if (!worker.bad_file_ids.empty()) membership_.set_replica_bad(name, held.file_id, false);
+        if (!worker.bad_file_ids.empty()) membership_.get_damage().set_replica_bad(name, held.file_id, false);
       }
     }
     term_.record_event("", "dataset_deleted",
@@ -412,13 +362,13 @@ void DatasetRegistry::reconcile_inventory(const pb::Registration& registration) 
         // Its disk may have been unmounted. The caller marks the reported damage again. Bad blocks stay known in any
         // case, because a full or read-only disk cannot store them.
         if (!held.replica->has_imported() && !membership_.get_workers().at(worker).has_bad_blocks(held.file_id))
-          membership_.set_replica_bad(worker, held.file_id, false);
+          membership_.get_damage().set_replica_bad(worker, held.file_id, false);
       } else {
         // The first call drops any damaged ranges, outside which the file would still count.
         if (membership_.get_workers().at(worker).damaged_files.contains(held.file_id)) {
-          membership_.set_replica_bad(worker, held.file_id, false);
+          membership_.get_damage().set_replica_bad(worker, held.file_id, false);
         }
-        membership_.set_replica_bad(worker, held.file_id, true);
+        membership_.get_damage().set_replica_bad(worker, held.file_id, true);
         ++missing_count;
       }
     }

@@ -45,11 +45,11 @@ class DatasetRegistry {
   std::uint64_t get_publication_count() const { return publication_count_; }
 
   // Retires the previous dataset of the same name.
-  void stage_publication(pb::Manifest manifest, bool is_named_client);
+  void stage_publication(pb::Manifest manifest);
   // Throws Error unless `manifest` has the current placement_version.
   void stage_placement(pb::Manifest manifest);
-  // See RetiredDataset.provisional_catalog_id for a named client. Throws NotFoundError.
-  void stage_retirement(const std::string& name, bool is_named_client);
+  // Throws NotFoundError.
+  void stage_retirement(const std::string& name);
   // Stages the deletion of the retired datasets and the surplus replicas of the datasets that nothing pins. A surplus
   // replica that its dataset needs is added to the manifest instead. Another is deleted only after the holders have
   // confirmed the listed ones.
@@ -62,6 +62,11 @@ class DatasetRegistry {
   // deletes those that it can.
   void reconcile_writes(const std::string& worker, const pb::Heartbeat& heartbeat);
 
+  // BEGIN of the interface that the remaining callers use.
+  void stage_publication(pb::Manifest manifest, bool) { stage_publication(std::move(manifest)); }
+  void stage_retirement(const std::string& name, bool) { stage_retirement(name); }
+  // END of that interface.
+
  private:
   struct PendingConfirmation {
     std::unique_ptr<ReplicaConfirmation> confirmation;
@@ -72,11 +77,6 @@ class DatasetRegistry {
   };
 
   void clear_unlisted_damage();
-  // Returns whether only its provisional retirement keeps the dataset.
-  bool is_deletion_deferred(std::uint64_t dataset_id) const;
-  void stage_retired_record(std::uint64_t dataset_id);
-  // Gives the retired dataset its name again, or a new one if that is in use.
-  void stage_reinstatement(std::uint64_t dataset_id);
   void add_surplus_files(const std::string& worker, const pb::StoredDataset& stored);
   void stage_disk_indexes(Dataset& dataset, const Inventory& inventory);
   void stage_needed_replicas(Dataset& dataset, const SurplusReplicas& surplus);
@@ -95,8 +95,6 @@ class DatasetRegistry {
   std::map<std::uint64_t, std::shared_ptr<Dataset>> datasets_;
   std::map<std::string, std::uint64_t> ids_by_name_;
   std::set<std::uint64_t> retired_ids_;
-  // The subset whose retirement is provisional.
-  std::set<std::uint64_t> provisional_ids_;
   std::uint64_t publication_count_ = 0;
   // By dataset ID. A new leader learns them from the inventories.
   std::map<std::uint64_t, SurplusReplicas> surplus_replicas_;

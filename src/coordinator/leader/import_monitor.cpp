@@ -142,14 +142,15 @@ void ImportMonitor::apply_result(const WorkerInfo& worker, WorkerCheck& check, c
         !has_imported_replica(cluster_.datasets.find_by_id(file.dataset_id), file_id, worker.name)) {
       continue;
     }
-    cluster_.membership.set_replica_bad(worker.name, file_id, is_bad);
+    cluster_.membership.get_damage().set_replica_bad(worker.name, file_id, is_bad);
     if (is_bad) {
       new_failures.push_back(failures.at(file_id));
     } else {
       ++restored_count;
     }
   }
-  for (const pb::FileResult& file : result.files()) cluster_.membership.record_import_failure(worker.name, file);
+  for (const pb::FileResult& file : result.files())
+    cluster_.membership.get_damage().record_import_failure(worker.name, file);
   check.known_bad_count += new_failures.size() - restored_count;
   if (!new_failures.empty()) {
     cluster_.term.record_event("", "imported_files_lost",

@@ -22,24 +22,41 @@ void record_damaged_files(ClusterState& cluster, const std::string& worker,
       return replica.worker() == worker && replica.disk_index() == damaged.disk_index();
     };
     if (file == nullptr || std::ranges::none_of(file->replicas(), is_damaged)) continue;
-    if (!cluster.membership.record_damage(worker, damaged)) continue;
+    if (!cluster.membership.get_damage().record_damage(worker, damaged)) continue;
     cluster.term.record_event("", "corruption_found",
                               fmt::format("worker {} disk {} has a bad block in file {} of dataset {}", worker,
                                           damaged.disk_index(), format_id(file->id()), dataset->get_header().name()));
   }
 }
 
+void send_refusal(ClusterState& cluster, ConnectionId connection, const std::string& reason) {
+  pb::CoordinatorMessage response;
+  response.set_refusal(replace_invalid_utf8(reason));
+  cluster.term.environment.send_message(connection, response);
+}
+
 void apply_registration(ClusterState& cluster, ConnectionId connection, const pb::Registration& registration) {
+  if (const std::optional<std::string> refusal = cluster.lineage.find_refusal(registration)) {
+    send_refusal(cluster, connection, *refusal);
+    cluster.term.environment.close_connection(connection);
+    return;
+  }
+  const bool is_new = !cluster.membership.get_workers().contains(registration.worker());
   const WorkerInfo* worker = nullptr;
   try {
     worker = &cluster.membership.register_worker(connection, registration);
   } catch (const Error& error) {
-    pb::CoordinatorMessage response;
-    response.set_refusal(replace_invalid_utf8(error.what()));
-    cluster.term.environment.send_message(connection, response);
+    send_refusal(cluster, connection, error.what());
     reject_connection(cluster, connection, error.what());
     return;
   }
+  // A new leader must await every worker that a client can have seen, and must recognize a snapshot that lacks one.
+  if (is_new) {
+    cluster.membership.stage_catalog_version();
+    cluster.membership.stage_changed_records();
+  }
+  cluster.lineage.stage_join(worker->name);
+  cluster.term.catalog.commit();
   cluster.utilization.remove_worker(worker->name);
   cluster.tasks.reconcile_tasks(*worker, registration);
   cluster.datasets.reconcile_inventory(registration);

@@ -1,9 +1,10 @@
 #include "coordinator/server/serve_request.h"
 
 #include "catalog/catalog_format.h"
+#include "coordinator/core/catalog_lineage.h"
+#include "coordinator/core/client_table.h"
 #include "coordinator/server/access_policy.h"
-#include "coordinator/store/catalog.h"
-#include "net/transport/message.h"
+#include "coordinator/store/token_records.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -12,8 +13,9 @@ bool is_leader_route(const Route& route) { return route.path.starts_with("/v1/")
 bool is_dataset_route(const Route& route) { return route.path.starts_with("/v1/datasets/{name}"); }
 
 // Throws AuthenticationError for a revoked token, and UnavailableError if no leader answers.
-void check_revocation(const HttpRequest& request, LeaderState& state, const LeaderProxy& proxy) {
-  if (state.is_leader()) return state.call(&Coordinator::admit_client, request.client);
+void check_token(const HttpRequest& request, LeaderState& state, const LeaderProxy& proxy) {
+  if (state.is_leader())
+    return state.call([&](Coordinator& leader) { leader.get_clients().admit_client(request.client); });
   HttpRequest probe = request;
   probe.method = "GET";
   probe.target = "/v1/coordinators";
@@ -23,41 +25,41 @@ void check_revocation(const HttpRequest& request, LeaderState& state, const Lead
 }
 
 // Throws AuthenticationError for a revoked token, and UnavailableError if etcd does not answer.
-void check_stored_revocation(const net::ClientIdentity& client, const catalog::CatalogOptions& options) {
+void check_stored_token(const net::ClientIdentity& client, const catalog::CatalogOptions& options) {
   catalog::EtcdClient etcd(options.etcd, Seconds(1));
   const catalog::CatalogCipher cipher(options.etcd.credentials);
-  net::RevocationTimes revocations;
-  for (const std::string& name : {client.name, std::string(net::kAllClientNames)}) {
-    const auto status = net::parse_message<pb::ClientStatus>(
-        catalog::read_catalog_entry(etcd, cipher, options.prefix, make_catalog_key(kClientPrefix, name)).value_or(""));
-    const bool is_postdated = std::ranges::count(status.postdated_unix_ms(), client.created_unix_ms) > 0;
-    revocations[name] = is_postdated ? client.created_unix_ms : status.revoked_unix_ms();
-  }
-  client.check_not_revoked(revocations);
+  if (!catalog::read_catalog_entry(etcd, cipher, options.prefix, make_token_key(client.name, client.token_id)))
+    throw client.make_revocation_error();
 }
 
 // The state of the nodes and the metrics must show why no worker registers, and a lease must not expire meanwhile.
-bool needs_current_revocations(const Route& route, const RoutePolicy& policy) {
+bool needs_current_catalog(const Route& route, const RoutePolicy& policy) {
+  if (route.path.starts_with("/v1/catalog")) return false;
   if (route.method != "GET" && policy.role >= net::ClientRole::kWriter) return true;
   return route.path.starts_with("/v1/") && route.path != "/v1/nodes" && route.path != "/v1/coordinators" &&
          !route.path.starts_with("/v1/leases/");
 }
 
+void require_current_catalog(Coordinator& leader, const net::ClientIdentity& client) {
+  leader.get_lineage().require_current_catalog();
+  if (!client.is_administrator()) leader.get_lineage().require_current_tokens();
+}
+
 void authorize_request(const Route& route, const RoutePolicy& policy, const HttpRequest& request,
                        const ApiContext& context) {
-  if (request.client.is_administrator()) {
-    if (needs_current_revocations(route, policy)) context.state.call(&Coordinator::require_current_prefix);
-    return;
-  }
+  const auto check_catalog = [&] {
+    if (needs_current_catalog(route, policy)) context.state.call(require_current_catalog, request.client);
+  };
+  if (request.client.is_administrator()) return check_catalog();
   try {
-    check_revocation(request, context.state, context.proxy);
+    check_token(request, context.state, context.proxy);
   } catch (const UnavailableError&) {
     // The alerts need this process's metrics, also while a full etcd leaves no leader.
     if (route.path != "/metrics" || context.state.is_leader()) throw;
-    check_stored_revocation(request.client, context.catalog);
+    check_stored_token(request.client, context.catalog);
   }
   request.client.require_role(policy.role, policy.action);
-  if (needs_current_revocations(route, policy)) context.state.call(&Coordinator::require_current_revocations);
+  check_catalog();
   if (!is_dataset_route(route)) return;
   const net::Access access = policy.role >= net::ClientRole::kWriter ? net::Access::kWrite : net::Access::kRead;
   request.client.require_access(access, "dataset", request.path_parameter);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "catalog/catalog_backup.h"
-#include "coordinator/store/catalog.h"
+#include "coordinator/store/lineage_record.h"
 #include "io/paths.h"
 #include "io/small_file.h"
 
@@ -37,7 +37,8 @@ void check_backup_replacement(const std::filesystem::path& path, const catalog::
   const pb::CatalogHeader header = read_catalog_header(entries);
   const pb::CatalogHeader old_header = read_catalog_header(old_entries);
   // A later state of the same catalog may have dropped the tombstones.
-  if (header.catalog_id() == old_header.catalog_id() && header.version() > old_header.version()) return;
+  const bool is_outdated = read_lineage_record(entries).min_outdated_revision() != 0;
+  if (header.catalog_id() == old_header.catalog_id() && header.version() > old_header.version() && !is_outdated) return;
   const auto unknown_count = std::ranges::count_if(old_entries, [&](const auto& entry) {
     if (!entry.first.starts_with(kDatasetPrefix) || entries.contains(entry.first)) return false;
     const auto tombstone = entries.find(make_catalog_key(kTombstonePrefix, entry.first.substr(kDatasetPrefix.size())));

@@ -1,5 +1,7 @@
 #include "net/rpc/rpc_dispatcher.h"
 
+#include <algorithm>
+
 #include "net/security/audit_record.h"
 #include "proto/net.pb.h"
 #include "util/logging.h"
@@ -236,17 +238,17 @@ void RpcDispatcher::close_stalled_connections(int max_check_count) {
   }
 }
 
-void RpcDispatcher::set_revocations(RevocationTimes revocations) {
-  revocations_ = std::move(revocations);
+void RpcDispatcher::set_listed_tokens(TokenSet tokens) {
+  std::ranges::set_difference(listed_tokens_.value_or(TokenSet()), tokens,
+                              std::inserter(revoked_tokens_, revoked_tokens_.end()));
+  listed_tokens_ = std::move(tokens);
   for (const ServedConnection& served : connections_) {
     const std::shared_ptr<Connection> connection = served.connection.lock();
-    if (!connection || connection->get_client().is_administrator()) continue;
-    try {
-      connection->get_client().check_not_revoked(*revocations_);
-    } catch (const AuthenticationError& error) {
-      AuditRecord(&connection->get_client(), connection->get_peer_name(), "call_worker").log_failure(error);
-      connection->close();
-    }
+    if (!connection) continue;
+    const ClientIdentity& client = connection->get_client();
+    if (client.is_listed(*listed_tokens_) || !client.is_listed(revoked_tokens_)) continue;
+    AuditRecord(&client, connection->get_peer_name(), "call_worker").log_failure(client.make_revocation_error());
+    connection->close();
   }
   for (const auto& [method_id, call] : std::exchange(waiting_calls_, {})) dispatch(method_id, call);
 }
@@ -257,12 +259,15 @@ void RpcDispatcher::dispatch(std::uint32_t method_id, const std::shared_ptr<RpcC
     if (method == methods_.end()) throw UnavailableError("method_id={} is not being served", method_id);
     if (const ClientIdentity& client = call->get_client(); !client.is_administrator()) {
       client.require_role(method->second.role, "this call of a worker");
-      if (!revocations_) {
+      if (!listed_tokens_) {
         if (waiting_calls_.size() == kMaxWaitingCallCount) throw UnavailableError("the worker has not found a leader");
         waiting_calls_.emplace_back(method_id, call);
         return;
       }
-      client.check_not_revoked(*revocations_);
+      if (!client.is_listed(*listed_tokens_)) {
+        if (client.is_listed(revoked_tokens_)) throw client.make_revocation_error();
+        throw UnavailableError("the worker's leader has not listed the token of client {}", client.name);
+      }
     }
     method->second.handler(call);
   } catch (...) {

@@ -41,8 +41,8 @@ class RpcDispatcher {
   // Returns the time of the latest request of a calling process, which its connections share and update.
   std::shared_ptr<RequestTime> share_request_time(std::uint64_t caller_id);
 
-  // Implements net::set_revocations().
-  void set_revocations(RevocationTimes revocations);
+  // Implements net::set_listed_tokens().
+  void set_listed_tokens(TokenSet tokens);
 
   // Implements close_stalled_callers().
   void close_stalled_connections(int max_check_count);
@@ -65,8 +65,10 @@ class RpcDispatcher {
   std::unordered_map<std::uint32_t, Method> methods_;
   // By caller ID.
   std::unordered_map<std::uint64_t, std::weak_ptr<RequestTime>> request_times_;
-  std::optional<RevocationTimes> revocations_;
-  // The method IDs and calls of named clients, until there are revocations_.
+  std::optional<TokenSet> listed_tokens_;
+  // Those of earlier lists. Any other unlisted token may be newer than the list, so its client may try again.
+  TokenSet revoked_tokens_;
+  // The method IDs and calls of named clients, until there are listed_tokens_.
   std::vector<std::pair<std::uint32_t, std::shared_ptr<RpcCall>>> waiting_calls_;
 };
 

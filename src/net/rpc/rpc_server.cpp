@@ -14,10 +14,10 @@ RpcMethod::~RpcMethod() {
   core_.loop.run_and_wait([this] { core_.get_service<RpcDispatcher>().remove_method(method_id_); });
 }
 
-void set_revocations(Transport& transport, RevocationTimes revocations) {
+void set_listed_tokens(Transport& transport, TokenSet tokens) {
   TransportCore& core = transport.get_core();
-  core.loop.post([&core, revocations = std::move(revocations)]() mutable {
-    core.get_service<RpcDispatcher>().set_revocations(std::move(revocations));
+  core.loop.post([&core, tokens = std::move(tokens)]() mutable {
+    core.get_service<RpcDispatcher>().set_listed_tokens(std::move(tokens));
   });
 }
 

@@ -46,15 +46,10 @@ void ClientIdentity::require_access(Access access, std::string_view subject, std
                         fmt::join(limits.list_prefixes(access), ", "));
 }
 
-void ClientIdentity::check_not_revoked(const RevocationTimes& revocations) const {
-  const auto is_revoked_by = [&](const std::string& key) {
-    return revocations.contains(key) && created_unix_ms <= revocations.at(key);
-  };
-  if (is_revoked_by(name)) throw AuthenticationError("the token of client {} has been revoked", name);
-  if (is_revoked_by(kAllClientNames)) {
-    throw AuthenticationError(
-        "the token of client {} was revoked by a restore or loss of the catalog; create a new one", name);
-  }
+AuthenticationError ClientIdentity::make_revocation_error() const {
+  return AuthenticationError(
+      "the token of client {} has been revoked, by name or by a restore or loss of the catalog; create a new one",
+      name);
 }
 
 std::string ClientIdentity::sign_permission(std::string_view permission) const {
@@ -87,10 +82,9 @@ void validate_client_name(std::string_view name) {
       name, kMaxClientNameSize);
 }
 
-std::string format_claims(std::string_view name, ClientRole role, std::int64_t created_unix_ms,
-                          const TokenLimits& limits) {
+std::string format_claims(std::string_view name, ClientRole role, std::int64_t token_id, const TokenLimits& limits) {
   validate_client_name(name);
-  std::string claims = fmt::format("{}.{}.{}{}", name, get_role_name(role), created_unix_ms, format_limits(limits));
+  std::string claims = fmt::format("{}.{}.{}{}", name, get_role_name(role), token_id, format_limits(limits));
   if (claims.size() <= kMaxClaimsSize) return claims;
   throw InvalidInputError("the token's claims have size={}, expected at most {}; use fewer or shorter prefixes",
                           claims.size(), kMaxClaimsSize);
@@ -109,13 +103,13 @@ std::string derive_token(const std::string& cluster_token, std::string_view clai
 std::optional<ClientIdentity> derive_identity(const std::string& cluster_token, std::string_view claims) {
   if (claims.empty()) return get_administrator();
   std::string_view name = claims;
-  const std::string_view time_and_limits = take_last_field(name);
+  const std::string_view id_and_limits = take_last_field(name);
   const std::optional<ClientRole> role = parse_client_role(take_last_field(name));
-  std::int64_t created_unix_ms = 0;
-  const char* const time_end = std::from_chars(time_and_limits.begin(), time_and_limits.end(), created_unix_ms).ptr;
-  const std::optional<TokenLimits> limits = parse_limits({time_end, time_and_limits.end()});
-  if (!role || !is_valid_name(name) || !limits || created_unix_ms <= 0) return std::nullopt;
-  return ClientIdentity{std::string(name), *role, created_unix_ms,
+  std::int64_t token_id = 0;
+  const char* const id_end = std::from_chars(id_and_limits.begin(), id_and_limits.end(), token_id).ptr;
+  const std::optional<TokenLimits> limits = parse_limits({id_end, id_and_limits.end()});
+  if (!role || !is_valid_name(name) || !limits || token_id <= 0) return std::nullopt;
+  return ClientIdentity{std::string(name), *role, token_id,
                         compute_hmac_sha256(cluster_token, fmt::format("signing key {}", claims)), *limits};
 }
 

@@ -1,16 +1,17 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
 #include "net/security/token_limits.h"
 #include "util/error.h"
 
-// A named client's token is CLAIMS.SECRET. The claims are NAME.ROLE.CREATED_UNIX_MS with any limits, and the secret is
-// their HMAC under the cluster's token, so every coordinator and worker can check it. All functions are thread-safe.
+// A named client's token is CLAIMS.SECRET. The claims are NAME.ROLE.TOKEN_ID with any limits, and the secret is their
+// HMAC under the cluster's token, so every coordinator and worker can check that they are authentic. A token is valid
+// only while the catalog also lists its name and ID. All functions are thread-safe.
 namespace pipesort::net {
 
 // Each role may do all that the earlier ones may.
@@ -25,15 +26,15 @@ using AuthenticationError = CodedError<ErrorCode::kRefused, struct Authenticatio
 // The token is valid, but does not permit the request.
 using PermissionError = CodedError<ErrorCode::kRefused, struct PermissionErrorTag>;
 
-// By client name, or kAllClientNames: the creation time up to which tokens are revoked.
-using RevocationTimes = std::map<std::string, std::int64_t>;
-inline constexpr const char* kAllClientNames = "*";
+// The names and IDs of tokens.
+using TokenSet = std::set<std::pair<std::string, std::int64_t>>;
 
 // An authenticated client. The default has no name and the lowest role.
 struct ClientIdentity {
   std::string name;
   ClientRole role = ClientRole::kMonitor;
-  std::int64_t created_unix_ms = 0;
+  // Random, or the creation time of a token of a release up to 0.5.0.
+  std::int64_t token_id = 0;
   // Specific to the token. Coordinators and workers derive it, and the client cannot.
   std::string signing_key;
   TokenLimits limits;
@@ -45,8 +46,8 @@ struct ClientIdentity {
   // Throws PermissionError unless the limits permit `access` to `subject_name`. `subject` says what that is a name of.
   void require_access(Access access, std::string_view subject, std::string_view subject_name) const;
 
-  // Throws AuthenticationError unless the token is newer than the latest revocation of its name.
-  void check_not_revoked(const RevocationTimes& revocations) const;
+  bool is_listed(const TokenSet& tokens) const { return tokens.contains({name, token_id}); }
+  AuthenticationError make_revocation_error() const;
 
   // Returns a signature of `permission`, by which a coordinator tells a worker what this client may do.
   std::string sign_permission(std::string_view permission) const;
@@ -65,7 +66,7 @@ std::optional<ClientRole> parse_client_role(std::string_view name);
 void validate_client_name(std::string_view name);
 
 // Throws InvalidInputError for a bad name or prefix, and above kMaxClaimsSize.
-std::string format_claims(std::string_view name, ClientRole role, std::int64_t created_unix_ms,
+std::string format_claims(std::string_view name, ClientRole role, std::int64_t token_id,
                           const TokenLimits& limits = {});
 
 // Returns the claims of a client's token, and an empty string for the cluster's token.

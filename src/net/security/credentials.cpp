@@ -42,11 +42,6 @@ void make_private_directory(const fs::path& directory) {
   if (io::get_file_system().chmod(directory, S_IRWXU) != 0) io::throw_errno("set the mode of", directory);
 }
 
-void check_empty(const fs::path& directory) {
-  if (io::list_names(directory).empty()) return;
-  throw RefusedError("credentials directory {} exists and is not empty", directory.string());
-}
-
 using FileWriter = std::function<void(const fs::path& path, std::string_view contents)>;
 
 void write_private_file(const fs::path& path, std::string_view contents) {
@@ -179,8 +174,13 @@ std::optional<ClientIdentity> Credentials::authenticate(std::string_view candida
   return std::nullopt;
 }
 
+void require_empty_directory(const fs::path& directory) {
+  if (io::list_names(directory).empty()) return;
+  throw RefusedError("credentials directory {} exists and is not empty", directory.string());
+}
+
 Credentials create_credentials(const fs::path& directory, const std::vector<std::string>& hosts) {
-  check_empty(directory);
+  require_empty_directory(directory);
   std::vector<std::string> all_hosts = {"localhost", "127.0.0.1", "::1"};
   all_hosts.insert(all_hosts.end(), hosts.begin(), hosts.end());
   const IssuedCertificate issued = issue_certificate(all_hosts);
@@ -214,7 +214,7 @@ Credentials load_credentials(const fs::path& directory) {
 void create_client_credentials(const fs::path& directory, std::string_view claims, const fs::path& output_directory) {
   const Credentials credentials = load_credentials(directory);
   const std::string token = credentials.next_key_path.empty() ? credentials.token : credentials.accepted_tokens.back();
-  check_empty(output_directory);
+  require_empty_directory(output_directory);
   make_private_directory(output_directory);
   write_private_file(output_directory / kCaFile, io::read_small_file(credentials.ca_path));
   write_private_file(output_directory / kTokenFile, derive_token(token, claims) + "\n");
@@ -226,7 +226,7 @@ Credentials load_client_credentials(const fs::path& directory) {
   if (!is_client_token(words)) return load_credentials(directory);
   const std::string_view claims = get_claims(words[0]);
   if (claims.size() > kMaxClaimsSize || !derive_identity("", claims)) {
-    throw InvalidInputError("credentials file {}: expected NAME.ROLE.TIME.SECRET", token_path.string());
+    throw InvalidInputError("credentials file {}: expected NAME.ROLE.ID.SECRET", token_path.string());
   }
   Credentials credentials{.ca_path = directory / kCaFile, .token = words[0], .accepted_tokens = {words[0]}};
   // Throws if the CA is missing or malformed.

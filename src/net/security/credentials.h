@@ -29,7 +29,7 @@ struct Credentials {
   std::vector<std::string> retired_tokens;
 
   // Returns the holder of `candidate`, if that is an accepted token or derived from one. Compares in constant time, and
-  // knows nothing of revocations.
+  // does not know whether the catalog lists it.
   std::optional<ClientIdentity> authenticate(std::string_view candidate) const;
 };
 
@@ -40,6 +40,9 @@ Credentials create_credentials(const std::filesystem::path& directory, const std
 
 // Throws InvalidInputError if a file is missing or malformed, or if other users may read the key or the token.
 Credentials load_credentials(const std::filesystem::path& directory);
+
+// Throws RefusedError if `directory` exists and is not empty.
+void require_empty_directory(const std::filesystem::path& directory);
 
 // Creates `output_directory` with the CAs of the cluster's `directory` and a token for `claims`. During a rotation the
 // token belongs to the new generation. Throws as create_credentials() and load_credentials() do.

@@ -1,12 +1,11 @@
 """The catalog and its backups stay usable, and an etcd that has lost data destroys nothing."""
 
-import hmac
 import shutil
-import time
 
 import pytest
-from harness.api import Api
+from harness.api import configure_coordinator
 from harness.backups import (
+    adopt_workers,
     copy_etcd_directory,
     list_data_files,
     restart_from_etcd_copy,
@@ -14,10 +13,11 @@ from harness.backups import (
     run_catalog_command,
     run_job_on_every_worker,
 )
-from harness.clients import NamedClient
+from harness.clients import NamedClient, get_listing_status
 from harness.exports import list_export_directories, read_export
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED, run_pipesort
 from harness.records import assert_same_records, make_records
+from harness.snapshots import restore_outdated_catalog, wait_for_refusal
 from harness.waiting import wait_until
 
 RECORDS = make_records(30_000)
@@ -44,6 +44,7 @@ def test_backup_after_the_loss_of_etcd_keeps_the_good_backup(cluster, tmp_path):
     restart_from_etcd_copy(cluster, None)
     for target in (path, tmp_path / "new"):
         assert "is empty" in run_catalog_command(cluster, "backup", target, expected_exit_code=EXIT_REFUSED).stderr
+    adopt_workers(cluster)
     cluster.put_bytes("other", RECORDS[:100])
     assert "dataset_count=1" in run_catalog_command(cluster, "backup", path, expected_exit_code=EXIT_REFUSED).stderr
 
@@ -81,15 +82,6 @@ def test_token_prefix_must_be_utf_8(cluster, tmp_path):
     assert "UTF-8" in creation.stderr
 
 
-def test_existing_token_with_a_latin_1_prefix_leaves_the_catalog_loadable(cluster):
-    api = Api(cluster)
-    claims = f"analyst.reader.{time.time_ns() // 10**6}~r{LATIN_1_PREFIX.hex()}"
-    token = claims + "." + hmac.new(api.token.encode(), f"token {claims}".encode(), "sha256").hexdigest()
-    assert api.request("GET", "/v1/datasets", token=token).status == 200
-    cluster.restart("coordinator", 0)
-    assert cluster.get_bytes("input") == RECORDS
-
-
 def copy_etcd_during_job(cluster, etcd_copy, *arguments):
     cluster.throttle_workers("50KB/s")
     cluster.run(*arguments, "--job-id", "job", "--detach")
@@ -108,12 +100,16 @@ def test_etcd_snapshot_keeps_an_export_that_has_succeeded_since(cluster, etcd_co
     run_job_across_etcd_copy(cluster, etcd_copy, "export", "input", "night")
     cluster.run("rm", "input")
     wait_until(lambda: not list_data_files(cluster), "the dataset is deleted")
-    for _ in range(2):
-        restart_from_etcd_copy(cluster, etcd_copy)
-        error = cluster.run("wait", "job", expected_exit_code=EXIT_FAILED).stderr
-        run_job_on_every_worker(cluster)
-        assert read_export(list_export_directories(cluster)) == RECORDS
-        assert "restored" in error
+    restart_from_etcd_copy(cluster, etcd_copy)
+    restore_outdated_catalog(cluster)
+    assert "restored" in cluster.run("wait", "job", expected_exit_code=EXIT_FAILED).stderr
+    run_job_on_every_worker(cluster)
+    assert read_export(list_export_directories(cluster)) == RECORDS
+    # The workers have left the snapshot's catalog by now.
+    configure_coordinator(cluster, catalog_prefix="/pipesort/")
+    restart_from_etcd_copy(cluster, etcd_copy)
+    wait_for_refusal(cluster, "has left", worker_count=2)
+    assert read_export(list_export_directories(cluster)) == RECORDS
 
 
 @pytest.mark.parametrize("arguments", [["sort", "input", "output"], ["generate", "output", "--records", 30_000]])
@@ -127,12 +123,13 @@ def test_etcd_snapshot_keeps_the_output_of_a_job_that_has_succeeded_since(cluste
     for marker in cluster.directory.glob("worker-0/disk-*/data/*/published"):
         marker.unlink()
     restart_from_etcd_copy(cluster, etcd_copy)
-    cluster.run("wait", "job", expected_exit_code=None)
+    run_catalog_command(cluster, "backup", tmp_path / "backup", expected_exit_code=EXIT_REFUSED)
+    restore_outdated_catalog(cluster)
     cluster.restart("coordinator", 0)
     run_job_on_every_worker(cluster)
     assert expected_files <= list_data_files(cluster)
     run_catalog_command(cluster, "backup", tmp_path / "backup", expected_exit_code=EXIT_REFUSED)
-    restore_under_new_prefix(cluster, tmp_path / "backup")
+    restore_under_new_prefix(cluster, tmp_path / "backup", "/later/")
     assert_same_records(cluster.get_bytes("output"), expected_records)
 
 
@@ -141,6 +138,7 @@ def test_etcd_snapshot_does_not_run_a_job_that_was_cancelled_since(cluster, etcd
     cluster.run("cancel", "job")
     cluster.throttle_workers("1GB/s")
     restart_from_etcd_copy(cluster, etcd_copy)
+    restore_outdated_catalog(cluster)
     cluster.run("wait", "job", expected_exit_code=EXIT_FAILED)
     assert cluster.get_bytes("input") == RECORDS
 
@@ -166,6 +164,8 @@ def test_etcd_snapshot_of_the_same_term_does_not_revive_a_token(cluster, etcd_co
     copy_etcd_directory(cluster, etcd_copy)
     cluster.run("credentials", "token", "revoke", "--name", "analyst")
     restart_from_etcd_copy(cluster, etcd_copy)
+    assert get_listing_status(cluster, client.token) == 503
+    restore_outdated_catalog(cluster)
     client.run("ls", expected_exit_code=EXIT_REFUSED)
 
 

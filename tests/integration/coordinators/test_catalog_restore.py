@@ -8,10 +8,17 @@ from random import Random
 
 import pytest
 from harness.api import Api, configure_coordinator
-from harness.backups import list_data_files, restore_under_new_prefix, run_catalog_command, run_job_on_every_worker
+from harness.backups import (
+    adopt_workers,
+    list_data_files,
+    restore_under_new_prefix,
+    run_catalog_command,
+    run_job_on_every_worker,
+)
 from harness.clients import NamedClient
 from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED, run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
+from harness.snapshots import restore_outdated_catalog
 from harness.waiting import wait_until
 
 RECORDS = make_records(30_000)
@@ -36,6 +43,8 @@ def test_catalog_is_restored_after_the_loss_of_etcd(cluster, tmp_path):
     cluster.kill("etcd", 0)
     shutil.rmtree(cluster.directory / "etcd-0" / "data")
     cluster.start()
+    assert Api(cluster).request("GET", "/v1/datasets").status == 503
+    adopt_workers(cluster)
     assert cluster.list_datasets() == {}
     run_job_on_every_worker(cluster)
     assert expected_files <= list_data_files(cluster)
@@ -70,18 +79,17 @@ def test_outdated_catalog_keeps_later_files_and_refuses_revoked_tokens(cluster, 
 
     if mechanism == "backup":
         restore_under_new_prefix(cluster, tmp_path / "backup")
-        assert cluster.run_json("status", "unfinished", expected_exit_code=None)["state"] == "failed"
     else:
         cluster.stop()
         shutil.rmtree(etcd_directory)
         shutil.move(tmp_path / "etcd", etcd_directory)
-        cluster.start()
-        Api(cluster).call("POST", "/v1/jobs/unfinished/cancel")
+        restore_outdated_catalog(cluster)
+    assert cluster.run_json("status", "unfinished", expected_exit_code=None)["state"] == "failed"
     run_job_on_every_worker(cluster)
     assert "newest" not in cluster.list_datasets()
     assert expected_files <= list_data_files(cluster)
     assert cluster.get_bytes("input") == RECORDS
-    assert "revoked by a restore" in revoked_client.run("ls", expected_exit_code=EXIT_REFUSED).stderr
+    assert "has been revoked" in revoked_client.run("ls", expected_exit_code=EXIT_REFUSED).stderr
     assert NamedClient(cluster, "reader", "revoked").run("get", "input", "-").stdout == RECORDS
 
 

@@ -12,7 +12,7 @@ RECORDS = make_records(1000)
 
 
 @pytest.mark.parametrize("is_thawed", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="the inventory lists the files of a pending removal"))])
+    strict=True, raises=AssertionError, reason="the inventory lists the files of a pending removal"))])
 def test_dataset_that_is_deleted_after_the_registration_becomes_unavailable(start_cluster, tmp_path, is_thawed):
     cluster = start_cluster(nodes=1, disks=1)
     cluster.configure("worker", 0, io_timeout="10m")

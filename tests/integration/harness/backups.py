@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness.api import configure_coordinator, get_coordinator_config
+from harness.api import configure_coordinator, get_coordinator_config, wait_for_leader
 from harness.program import run_pipesort
 
 
@@ -10,11 +10,25 @@ def run_catalog_command(cluster, command, path, **wait_options):
     return run_pipesort("catalog", command, "--config", get_coordinator_config(cluster), path, **wait_options)
 
 
-def restore_under_new_prefix(cluster, backup_path):
+def adopt_workers(cluster):
+    cluster.run("catalog", "adopt", "--workers", len(cluster.list_processes("worker")))
+
+
+def restart_under_prefix(cluster, prefix, backup_path=None):
+    """Restarts only the coordinator, after the restore of `backup_path` if that is given."""
     cluster.kill("coordinator", 0)
-    configure_coordinator(cluster, catalog_prefix="/restored/")
-    run_catalog_command(cluster, "restore", backup_path)
+    configure_coordinator(cluster, catalog_prefix=prefix)
+    if backup_path:
+        run_catalog_command(cluster, "restore", backup_path)
+    cluster.start_process("coordinator", 0)
+    wait_for_leader(cluster)
+
+
+def restore_under_new_prefix(cluster, backup_path, prefix="/restored/"):
+    """Follows the runbook, and starts all processes."""
+    restart_under_prefix(cluster, prefix, backup_path)
     cluster.start()
+    adopt_workers(cluster)
 
 
 def copy_etcd_directory(cluster, path):

@@ -1,9 +1,11 @@
 """Named clients of a cluster, and its audit log."""
 
+import hmac
 import json
 import tempfile
 from pathlib import Path
 
+from harness.api import Api
 from harness.program import Invocation, run_pipesort
 
 
@@ -24,6 +26,16 @@ class NamedClient:
 
     def spawn(self, *arguments, **popen_options):
         return Invocation(arguments, self.client_config, **popen_options)
+
+
+def make_dated_token(cluster, name, created_unix_ms):
+    """Returns the reader's token that releases up to 0.5.0 created at that time, which limits may follow."""
+    claims = f"{name}.reader.{created_unix_ms}"
+    return f"{claims}.{hmac.digest(Api(cluster).token.encode(), f'token {claims}'.encode(), 'sha256').hex()}"
+
+
+def get_listing_status(cluster, token):
+    return Api(cluster).request("GET", "/v1/datasets", token=token).status
 
 
 def list_audit_events(cluster, event="audit", **expected_fields):

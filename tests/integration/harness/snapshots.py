@@ -3,17 +3,45 @@
 import shutil
 
 from harness.api import Api, configure_coordinator
-from harness.backups import run_catalog_command
+from harness.backups import restore_under_new_prefix, run_catalog_command
 from harness.waiting import wait_until
+
+
+def wait_for_workers(cluster, worker_count):
+    wait_until(
+        lambda: sum(node["state"] == "up" for node in cluster.list_nodes().values()) == worker_count,
+        f"{worker_count} workers are up",
+    )
+
+
+def start_workers(cluster, *indexes):
+    for index in indexes:
+        cluster.start_process("worker", index)
+        wait_until(lambda: cluster.list_nodes().get(f"worker-{index}", {}).get("state") == "up", "the worker is up")
 
 
 def start_leader(cluster, worker_count):
     cluster.start_process("coordinator", 0)
     wait_until(lambda: Api(cluster).get_role() == "leader", "the coordinator leads")
-    wait_until(
-        lambda: sum(node["state"] == "up" for node in cluster.list_nodes().values()) == worker_count,
-        f"{worker_count} workers are up",
-    )
+    wait_for_workers(cluster, worker_count)
+
+
+def wait_for_refusal(cluster, expected_text, worker_count=1):
+    def count_refusals():
+        workers = Api(cluster).request("GET", "/v1/catalog").parse_json().get("refused_workers", [])
+        return sum(expected_text in worker["reason"] for worker in workers)
+
+    wait_until(lambda: count_refusals() >= worker_count, f"{worker_count} workers are refused: {expected_text}")
+
+
+def restore_outdated_catalog(cluster, prefix="/restored/"):
+    """Starts the workers, waits until the leader has noticed its snapshot, and follows the advice of its error."""
+    cluster.start()
+    wait_for_refusal(cluster, "etcd has lost changes")
+    backup_path = cluster.directory / "outdated.backup"
+    backup_path.unlink(missing_ok=True)
+    run_catalog_command(cluster, "backup", backup_path)
+    restore_under_new_prefix(cluster, backup_path, prefix)
 
 
 def restore_snapshot_without_workers(cluster, path, follows_runbook=False):

@@ -105,6 +105,7 @@ def test_plain_text_backup_is_restored_whole_and_encrypted(start_cluster, tmp_pa
     assert contains_key(PLAIN_TEXT_BACKUP.read_bytes())
     cluster = start_cluster(nodes=1, disks=1)
     restore_under_prefix(cluster, "/restored/", PLAIN_TEXT_BACKUP)
+    cluster.run("catalog", "adopt", "--workers", 1)
     assert cluster.list_datasets().keys() == {"cards", "sorted"}
     assert cluster.run_json("status", "sort-cards")["state"] == "succeeded"
     assert get_key_bounds(cluster) == (SORTED_RECORDS[0][:16], SORTED_RECORDS[999][:16])

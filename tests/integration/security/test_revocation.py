@@ -1,16 +1,16 @@
 """A revoked or narrowed token keeps no access, wherever it is presented."""
 
-import hmac
 import os
 import select
-import time
+import shutil
+from pathlib import Path
 
 import pytest
 
 from harness.api import Api, wait_for_leader
 from harness.backups import restore_under_new_prefix, run_catalog_command
-from harness.clients import NamedClient
-from harness.program import EXIT_REFUSED, EXIT_UNAVAILABLE
+from harness.clients import NamedClient, get_listing_status, make_dated_token
+from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED, EXIT_UNAVAILABLE, run_pipesort
 from harness.records import make_records
 from harness.waiting import wait_until
 
@@ -22,69 +22,59 @@ def revoke_client(cluster, name):
     cluster.run("credentials", "token", "revoke", "--name", name)
 
 
-def make_token(api, name, created_unix_seconds):
-    """Returns the token that `credentials token create` writes when its clock shows `created_unix_seconds`."""
-    claims = f"{name}.reader.{int(created_unix_seconds * 1000)}"
-    return f"{claims}.{hmac.digest(api.token.encode(), f'token {claims}'.encode(), 'sha256').hex()}"
+def set_clock_offset(monkeypatch, offset):
+    """Applies to the processes that start afterwards."""
+    monkeypatch.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
+    monkeypatch.setenv("FAKETIME", offset)
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
 
 
-def get_listing_status(api, token):
-    return api.request("GET", "/v1/datasets", token=token).status
-
-
-@pytest.mark.parametrize(
-    "is_presented_early",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it equals a token that is created later"))],
-)
-def test_revocation_covers_an_unused_token_from_a_fast_clock(start_cluster, is_presented_early):
-    cluster = start_cluster(nodes=1, disks=1)
-    api = Api(cluster)
-    revoked_unix_seconds = int(api.call("POST", "/v1/clients/analyst/revoke")["revoked_unix_ms"]) / 1000
-    created_unix_seconds = revoked_unix_seconds + (15 if is_presented_early else 3)
-    token = make_token(api, "analyst", created_unix_seconds)
-    if is_presented_early:
-        assert get_listing_status(api, token) == 401
-        assert get_listing_status(api, NamedClient(cluster, "reader", "analyst").token) == 200
-        cluster.restart("coordinator", 0)
-    wait_until(lambda: time.time() > created_unix_seconds, "the token's creation time has passed")
-    assert get_listing_status(api, token) == 401
-
-
-def test_restore_revokes_a_token_from_a_fast_clock(start_cluster, tmp_path):
+@pytest.mark.parametrize("revocation", ["by-name", "by-restore"])
+@pytest.mark.parametrize("fast_step", ["creation", "revocation"])
+def test_fast_clock_saves_no_token_and_blocks_no_name(start_cluster, tmp_path, monkeypatch, fast_step, revocation):
     cluster = start_cluster(nodes=1, disks=1)
     cluster.run("generate", "input", "--records", 10)
-    api = Api(cluster)
-    tokens = [make_token(api, name, time.time() + 3600) for name in ("used", "unused")]
-    assert get_listing_status(api, tokens[0]) == 200
-    run_catalog_command(cluster, "backup", tmp_path / "backup")
-    restore_under_new_prefix(cluster, tmp_path / "backup")
-    assert [get_listing_status(api, token) for token in tokens] == [401, 401]
+
+    def run_step(name, function):
+        with monkeypatch.context() as context:
+            if name == fast_step:
+                set_clock_offset(context, "+20h")
+            cluster.restart("coordinator", 0)
+            return function()
+
+    def revoke_token():
+        if revocation == "by-name":
+            return revoke_client(cluster, "analyst")
+        run_catalog_command(cluster, "backup", tmp_path / "backup")
+        restore_under_new_prefix(cluster, tmp_path / "backup")
+
+    unused_token = run_step("creation", lambda: NamedClient(cluster, "reader", "analyst").token)
+    run_step("revocation", revoke_token)
+    assert b" revoked " in cluster.run("credentials", "token", "list").stdout
+    new_token = run_step("renewal", lambda: NamedClient(cluster, "reader", "analyst").token)
+    assert [get_listing_status(cluster, token) for token in (unused_token, new_token)] == [401, 200]
+    assert b" valid " in cluster.run("credentials", "token", "list").stdout
 
 
-def restore_after_postdated_revocation(cluster, backup_path, unix_seconds):
-    """Restores a backup that lacks the revocation of `analyst` until `unix_seconds`."""
-    cluster.run("generate", "earlier", "--records", 10)
-    run_catalog_command(cluster, "backup", backup_path)
-    Api(cluster).call("POST", "/v1/clients/analyst/revoke", {"unix_ms": int(unix_seconds * 1000)})
-    wait_until(lambda: '"analyst"' in (cluster.list_disks(0)[0] / "leader.json").read_text(), "the worker has it")
-    restore_under_new_prefix(cluster, backup_path)
-    # This job needs the worker's registration.
-    cluster.run("generate", "input", "--records", 10)
+def test_authentic_token_is_refused_unless_the_catalog_lists_it(cluster):
+    listed_id = int(NamedClient(cluster, "reader", "listed").token.split(".")[2])
+    assert get_listing_status(cluster, make_dated_token(cluster, "listed", listed_id)) == 200
+    for name, token_id in [("listed", listed_id + 1), ("unlisted", listed_id), ("listed", 1_700_000_000_000)]:
+        assert get_listing_status(cluster, make_dated_token(cluster, name, token_id)) == 401
 
 
-def test_restore_revives_no_token_that_a_postdated_revocation_covers(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, disks=1)
-    restore_after_postdated_revocation(cluster, tmp_path / "backup", time.time() + 20 * 3600)
-    # A fast clock has written this token before the revocation, and its date has now come.
-    token = make_token(Api(cluster), "analyst", time.time())
-    assert get_listing_status(Api(cluster), token) == 401
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a revoked token from a fast clock")
-def test_restore_frees_a_name_with_a_postdated_revocation(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, disks=1)
-    restore_after_postdated_revocation(cluster, tmp_path / "backup", time.time() + 20 * 3600)
-    assert get_listing_status(Api(cluster), NamedClient(cluster, "reader", "analyst").token) == 200
+def test_creation_needs_the_leader_of_its_credentials(start_cluster, tmp_path):
+    cluster, other_cluster = (start_cluster(nodes=1, disks=1) for _ in range(2))
+    credentials = shutil.copytree(cluster.directory / "credentials", tmp_path / "copy" / "credentials")
+    command = ["credentials", "token", "create", "--directory", credentials, "--role", "reader", "--name", "analyst"]
+    command += ["--output", tmp_path / "client"]
+    assert "--cluster" in run_pipesort(*command, expected_exit_code=EXIT_INVALID_INPUT).stderr
+    run_pipesort(*command, "--cluster", other_cluster.directory, expected_exit_code=EXIT_REFUSED)
+    assert not (tmp_path / "client").exists()
+    cluster.run(*command)
+    assert "not empty" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+    assert len(cluster.run_json("credentials", "token", "list")["clients"]) == 1
+    assert other_cluster.run_json("credentials", "token", "list")["clients"] == []
 
 
 def test_revocation_ends_a_download_that_has_requested_all_records(start_cluster, tmp_path):

@@ -7,9 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from harness.api import Api
 from harness.backups import restore_under_new_prefix, run_catalog_command
-from harness.clients import NamedClient
 from harness.corruption import flip_byte
 from harness.disk_images import use_disk_images
 from harness.exports import list_export_directories, restart_with_permission_checks
@@ -67,24 +65,7 @@ def test_retirement_succeeds_after_the_deletion_of_an_unreadable_directory(start
     assert result.exit_code == 0
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a catalog without workers counts as new")
-def test_token_survives_the_replacement_of_the_only_worker(start_cluster):
-    other_cluster = start_cluster(nodes=1, disks=1)
-    other_cluster.put_bytes("data", RECORDS)
-    cluster = start_cluster(nodes=1, disks=1, failure_timeout="3s")
-    token = NamedClient(cluster, "reader", "analyst").token
-    assert Api(cluster).request("GET", "/v1/datasets", token=token).status == 200
-    cluster.kill_workers_and_wait(0)
-    cluster.run("nodes", "remove", "worker-0")
-    shutil.copy(other_cluster.list_disks(0)[0] / "leader.json", cluster.list_disks(0)[0])
-    cluster.start()
-    status = Api(cluster).request("GET", "/v1/datasets", token=token).status
-    if status == 401:
-        raise KnownIssueError("the token is revoked")
-    assert status == 200
-
-
-@pytest.mark.xfail(strict=False, raises=KnownIssueError, reason="a restore keeps the unstored bad blocks of its backup")
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a restore keeps the unstored bad blocks of its backup")
 def test_restore_does_not_mark_a_repaired_replica(start_cluster, tmp_path):
     cluster = start_cluster(nodes=2, disks=2)
     set_repair_delay(cluster, "1h")

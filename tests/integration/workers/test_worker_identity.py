@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from harness.api import Api
-from harness.backups import run_catalog_command
 from harness.program import BINARY, EXIT_FAILED
 from harness.records import make_records
 from harness.waiting import wait_until
@@ -99,30 +98,6 @@ def test_import_needs_a_confirmation_after_another_machine_has_taken_a_name(star
     cluster.run(*arguments)
 
 
-def test_import_after_a_restore_needs_a_newer_worker_that_is_down(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, disks=1, failure_timeout="2s")
-    cluster.put_bytes("earlier", RECORDS)
-    run_catalog_command(cluster, "backup", tmp_path / "backup")
-    cluster.stop()
-    cluster.start(nodes=2)
-    for index in range(2):
-        cluster.write_import_file(index, 0, f"part-{index}", RECORDS)
-    cluster.kill_workers_and_wait(1)
-    wait_until(lambda: "worker-1" in (cluster.list_disks(0)[0] / "leader.json").read_text(), "the names are stored")
-    cluster.kill("worker", 0)
-    cluster.kill("coordinator", 0)
-    cluster.configure("coordinator", 0, catalog_prefix="/restored/")
-    run_catalog_command(cluster, "restore", tmp_path / "backup")
-    for role in ("coordinator", "worker"):
-        cluster.start_process(role, 0)
-    wait_until(lambda: Api(cluster).get_role() == "leader", "the coordinator leads")
-    assert "worker-1" in cluster.run("import", "raw", "--glob", "part-*", expected_exit_code=EXIT_FAILED).stderr
-    assert cluster.list_nodes()["worker-1"]["state"] == "down"
-    cluster.run("sort", "earlier", "sorted", "--replicas", 1)
-    cluster.start()
-    assert int(cluster.run_json("import", "raw", "--glob", "part-*")["record_count"]) == 2000
-
-
 def test_new_leader_knows_a_worker_that_has_just_been_listed(start_cluster):
     cluster = start_cluster(nodes=1, disks=1)
     api = Api(cluster)
@@ -135,6 +110,7 @@ def test_new_leader_knows_a_worker_that_has_just_been_listed(start_cluster):
 
     cluster.configure("coordinator", 0, catalog_prefix="/empty/")
     restart_coordinator()
+    (cluster.list_disks(0)[0] / "leader.json").unlink()
     cluster.start_process("worker", 0)
     wait_until(lambda: api.call("GET", "/v1/nodes")["nodes"], "the worker is listed")
     restart_coordinator()

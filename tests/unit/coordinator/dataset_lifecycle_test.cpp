@@ -1,6 +1,7 @@
 #include "coordinator/simulation/cluster_test.h"
 #include "coordinator/store/catalog.h"
 #include "coordinator/store/catalog_restore.h"
+#include "coordinator/store/lineage_record.h"
 
 namespace pipesort::coordinator::simulation {
 namespace {
@@ -68,25 +69,27 @@ TEST_F(DatasetLifecycleTest, RestoredCatalogKeepsWhatWasPublishedAfterTheBackup)
   EXPECT_EQ(count_files(), file_count);
 }
 
-TEST_F(DatasetLifecycleTest, SnapshotKeepsTheDeletionsFromAnEarlierEtcdCluster) {
-  constexpr std::int64_t kEarlierRevision = 1'000'000;
-  pb::Tombstone tombstone;
-  tombstone.set_leader_revision(kEarlierRevision);
-  tombstone.mutable_command()->set_dataset_id(5);
-  catalog::CatalogEntries backup = cluster_.store.entries;
-  backup[make_catalog_key(kTombstonePrefix, tombstone.command().dataset_id())] = tombstone.SerializeAsString();
-
-  struct : catalog::CatalogStore {
-    catalog::CatalogEntries load() override { return entries; }
-    void commit(const catalog::CatalogEntries& puts, const std::vector<std::string>& deletes) override {
-      for (const auto& [key, value] : puts) entries[key] = value;
-      for (const std::string& key : deletes) entries.erase(key);
-    }
-    catalog::CatalogEntries entries;
-  } store;
-  store.entries = prepare_restored_catalog(backup, /*new_catalog_id=*/7, /*unix_ms=*/1);
-  commit_restored_catalog(store, /*new_catalog_id=*/8, /*unix_ms=*/2, /*min_outdated_revision=*/10);
-  EXPECT_TRUE(store.entries.contains(make_catalog_key(kTombstonePrefix, tombstone.command().dataset_id())));
+TEST_F(DatasetLifecycleTest, RestoreDropsOnlyTheDeletionsOfOutdatedLeaders) {
+  const auto add_tombstone = [](catalog::CatalogEntries& entries, std::uint64_t dataset_id, std::int64_t revision) {
+    pb::Tombstone tombstone;
+    tombstone.set_leader_revision(revision);
+    tombstone.mutable_command()->set_dataset_id(dataset_id);
+    entries[make_catalog_key(kTombstonePrefix, dataset_id)] = tombstone.SerializeAsString();
+  };
+  catalog::CatalogEntries entries = cluster_.store.entries;
+  // This revision is one of an earlier etcd cluster.
+  add_tombstone(entries, /*dataset_id=*/1, /*revision=*/1'000'000);
+  entries = prepare_restored_catalog(entries, /*new_catalog_id=*/7, /*unix_ms=*/1);
+  add_tombstone(entries, /*dataset_id=*/2, /*revision=*/9);
+  add_tombstone(entries, /*dataset_id=*/3, /*revision=*/10);
+  pb::LineageRecord lineage = read_lineage_record(entries);
+  lineage.set_min_outdated_revision(10);
+  entries[kLineageKey] = lineage.SerializeAsString();
+  entries = prepare_restored_catalog(entries, /*new_catalog_id=*/8, /*unix_ms=*/2);
+  for (const std::uint64_t dataset_id : {1, 2, 3})
+    EXPECT_EQ(entries.contains(make_catalog_key(kTombstonePrefix, dataset_id)), dataset_id != 3) << dataset_id;
+  EXPECT_EQ(read_lineage_record(entries).predecessor_ids_size(), 2);
+  EXPECT_EQ(read_lineage_record(entries).min_outdated_revision(), 0);
 }
 
 TEST_F(DatasetLifecycleTest, CatalogOfAnotherVersionIsRejected) {

@@ -13,7 +13,7 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-constexpr std::int64_t kCreatedUnixMs = 1000;
+constexpr std::int64_t kTokenId = 1000;
 constexpr std::uint32_t kReaderMethodId = 1;
 constexpr std::uint32_t kDefaultMethodId = 2;
 
@@ -21,7 +21,7 @@ class ClientIdentityTest : public NetworkTest {
  protected:
   Credentials create_client(const std::string& name, ClientRole role) const {
     const std::filesystem::path path = directory.get_path() / name;
-    create_client_credentials(credentials.ca_path.parent_path(), format_claims(name, role, kCreatedUnixMs), path);
+    create_client_credentials(credentials.ca_path.parent_path(), format_claims(name, role, kTokenId), path);
     return load_client_credentials(path);
   }
 };
@@ -31,7 +31,7 @@ TEST_F(ClientIdentityTest, TokenCarriesNameAndRole) {
       credentials.authenticate(create_client("a.b@c", ClientRole::kReader).token).value_or(ClientIdentity());
   EXPECT_EQ(client.name, "a.b@c");
   EXPECT_EQ(client.role, ClientRole::kReader);
-  EXPECT_EQ(client.created_unix_ms, kCreatedUnixMs);
+  EXPECT_EQ(client.token_id, kTokenId);
 }
 
 TEST_F(ClientIdentityTest, AnyChangeInvalidatesAToken) {
@@ -92,7 +92,7 @@ class NamedConnectionTest : public ClientIdentityTest, public testing::WithParam
 };
 
 TEST_P(NamedConnectionTest, MethodRefusesLowerRolesAndByDefaultAllNamedClients) {
-  set_revocations(*server, {});
+  set_listed_tokens(*server, {{"monitor", kTokenId}, {"writer", kTokenId}});
   Transport monitor({.credentials = create_client("monitor", ClientRole::kMonitor)});
   Transport writer({.credentials = create_client("writer", ClientRole::kWriter)});
   call_method(writer, kReaderMethodId);
@@ -104,27 +104,33 @@ TEST_P(NamedConnectionTest, MethodRefusesLowerRolesAndByDefaultAllNamedClients) 
   EXPECT_THROW(call_method(writer, kReaderMethodId, std::string(kMiB, ' ')), UnavailableError);
 }
 
-TEST_P(NamedConnectionTest, CallsWaitForTheRevocationsWhichApplyToOpenConnections) {
+TEST_P(NamedConnectionTest, CallsWaitForTheListOfTokensWhichAppliesToOpenConnections) {
   Transport transport({.credentials = create_client("a", ClientRole::kReader)});
   RpcClient client(transport);
   const auto call_reader_method = [&] { client.call({.address = get_address(*server), .method_id = kReaderMethodId}); };
   std::future<void> first_call = std::async(std::launch::async, call_reader_method);
   EXPECT_EQ(first_call.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
-  set_revocations(*server, {{"a", kCreatedUnixMs - 1}, {"b", kCreatedUnixMs}, {kAllClientNames, kCreatedUnixMs - 1}});
+  set_listed_tokens(*server, {{"a", kTokenId}});
   first_call.get();
-  set_revocations(*server, {{"a", kCreatedUnixMs}});
+  set_listed_tokens(*server, {{"a", kTokenId + 1}, {"b", kTokenId}});
   server->wait_for_event_loop();
   // A revocation closes the connection, and the client may learn of that only in its next call.
   EXPECT_THAT(call_reader_method, ThrowsMessage<Error>(testing::ContainsRegex("revoked|^peer ")));
   EXPECT_THAT(call_reader_method, ThrowsMessage<Error>(HasSubstr("has been revoked")));
-  set_revocations(*server, {{kAllClientNames, kCreatedUnixMs}});
+}
+
+TEST_P(NamedConnectionTest, TokenThatIsNotListedYetMayTryAgain) {
+  set_listed_tokens(*server, {});
+  Transport transport({.credentials = create_client("a", ClientRole::kReader)});
+  EXPECT_THAT([&] { call_method(transport, kReaderMethodId); }, ThrowsMessage<Error>(HasSubstr("has not listed")));
+  EXPECT_THROW(call_method(transport, kReaderMethodId), UnavailableError);
+  set_listed_tokens(*server, {{"a", kTokenId}});
   server->wait_for_event_loop();
-  EXPECT_THAT(call_reader_method, ThrowsMessage<Error>(testing::ContainsRegex("revoked|^peer ")));
-  EXPECT_THAT(call_reader_method, ThrowsMessage<Error>(HasSubstr("revoked by a restore")));
+  call_method(transport, kReaderMethodId);
 }
 
 TEST_P(NamedConnectionTest, ChangedRoleDoesNotAuthenticate) {
-  set_revocations(*server, {});
+  set_listed_tokens(*server, {{"a", kTokenId}});
   Credentials changed = create_client("a", ClientRole::kMonitor);
   changed.token.replace(2, 7, "reader");
   Transport transport({.credentials = changed});

@@ -155,5 +155,14 @@ TEST_F(ControlLinkTest, AcceptsALowerRevisionFromARestoredCatalog) {
   EXPECT_TRUE(wait_for_revision(2));
 }
 
+TEST_F(ControlLinkTest, DiskThatHasMissedAMoveDoesNotNameTheFormerCatalog) {
+  const std::vector directories = {disks[0].get_path(), disks[1].get_path()};
+  LeaderStore([&] { return directories; }).accept_leader(/*catalog_id=*/1, /*leader_revision=*/9);
+  LeaderStore([&] { return std::vector{directories[1]}; }).accept_leader(/*catalog_id=*/2, /*leader_revision=*/3);
+  const LeaderStore store([&] { return directories; });
+  ASSERT_EQ(store.get_leaders().size(), 1);
+  EXPECT_EQ(store.get_leaders().at(2).leader_revision(), 3);
+}
+
 }  // namespace
 }  // namespace pipesort::worker
