@@ -85,6 +85,9 @@ def test_every_json_response_matches_its_schema(cluster, api):
     call("DELETE", "/v1/datasets/{name}", "input")
     expire_request = {"prefix": "out", "older_than_seconds": 0.001}
     assert call("POST", "/v1/expire", document=expire_request) == {"removed": ["output"]}
+    call("POST", "/v1/catalog/adopt", document={"worker_count": 3})
+    assert call("GET", "/v1/catalog") == {"is_unconfirmed": False, "refused_workers": []}
+    call("POST", "/v1/clients/{name}/tokens", "unused", {"role": "reader", "read_prefixes": ["out"]})
     call("POST", "/v1/clients/{name}/revoke", "unused", {"unix_ms": 1})
     assert call("GET", "/v1/clients")["clients"]
     call("POST", "/v1/nodes/{name}/drain", "worker-2")
