@@ -236,15 +236,51 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: "#/components/schemas/ExpireResult"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/catalog:
+    get:
+      operationId: get_catalog
+      x-role: administrator
+      summary: Lists the running workers that the catalog refuses.
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/CatalogStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/catalog/adopt:
+    post:
+      operationId: adopt_workers
+      x-role: administrator
+      summary: Admits the refused workers, and confirms the number of workers. Repeat it after status 503.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/AdoptRequest"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/clients:
     get:
       operationId: list_clients
       x-role: administrator
-      summary: Lists the names of the tokens that have been used or revoked.
+      summary: Lists the names of the clients.
       responses:
         "200":
           description: Success
           content: {application/json: {schema: {$ref: "#/components/schemas/ClientList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/clients/{name}/tokens:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: create_token
+      x-role: administrator
+      summary: Lists a token with a new ID, for `credentials token create`.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/CreateTokenRequest"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/CreatedToken"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/clients/{name}/revoke:
     parameters:
@@ -741,11 +777,11 @@ components:
       additionalProperties: false
       properties:
         name: {type: string}
-        role: {type: string, description: "Of the newest token that has been used, or empty."}
+        role: {type: string, description: "Of the newest token, or empty."}
         created_unix_ms: {type: integer}
-        revoked_unix_ms: {type: integer, description: The tokens created until then are revoked.}
+        revoked_unix_ms: {type: integer, description: It is below created_unix_ms exactly if the newest token is valid.}
         postdated_unix_ms:
-          description: The creation times of single tokens that are revoked because they were presented before that time.
+          description: The creation times of single tokens that release 0.5.0 has revoked.
           type: array
           items: {type: integer}
         read_prefixes: {type: array, items: {type: string}}
@@ -779,7 +815,41 @@ components:
       type: object
       additionalProperties: false
       properties:
-        unix_ms: {type: integer, description: "The time on the host that creates tokens, if it is ahead of the leader's."}
+        unix_ms: {type: integer, description: Ignored.}
+    CreateTokenRequest:
+      type: object
+      additionalProperties: false
+      required: [role]
+      properties:
+        role: {enum: [monitor, reader, writer]}
+        read_prefixes: {type: array, items: {type: string}}
+        write_prefixes: {type: array, items: {type: string}}
+        max_priority: {type: integer}
+    CreatedToken:
+      type: object
+      additionalProperties: false
+      properties:
+        claims: {type: string, description: The token without its secret.}
+    AdoptRequest:
+      type: object
+      additionalProperties: false
+      required: [worker_count]
+      properties:
+        worker_count: {type: integer, description: It includes the workers that are down.}
+    CatalogStatus:
+      type: object
+      additionalProperties: false
+      properties:
+        is_unconfirmed: {type: boolean, description: "The catalog was restored, and needs `catalog adopt`."}
+        refused_workers:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              process_id: {type: integer}
+              reason: {type: string}
     CoordinatorList:
       type: object
       additionalProperties: false
