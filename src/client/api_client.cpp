@@ -168,11 +168,9 @@ pb::ClientList ApiClient::list_clients(const std::stop_token& stop) {
   return fetch_message<pb::ClientList>(*connection_, {"GET", "/v1/clients"}, stop);
 }
 
-pb::ClientStatus ApiClient::revoke_client(const std::string& name, std::int64_t unix_ms, const std::stop_token& stop) {
-  pb::RevokeRequest request;
-  request.set_unix_ms(unix_ms);
-  return fetch_message<pb::ClientStatus>(
-      *connection_, {"POST", "/v1/clients/" + encode_path_segment(name) + "/revoke", format_json(request)}, stop);
+pb::ClientStatus ApiClient::revoke_client(const std::string& name, const std::stop_token& stop) {
+  return fetch_message<pb::ClientStatus>(*connection_, {"POST", "/v1/clients/" + encode_path_segment(name) + "/revoke"},
+                                         stop);
 }
 
 std::string generate_job_id(const pb::JobRequest& request) {

@@ -8,8 +8,8 @@
 #include "client/client_config.h"
 #include "proto/access.pb.h"
 #include "proto/api.pb.h"
-#include "proto/lineage.pb.h"
 #include "proto/api_server.pb.h"
+#include "proto/lineage.pb.h"
 
 namespace pipesort::client {
 
@@ -75,8 +75,10 @@ class ApiClient {
   pb::CreatedToken create_token(const std::string& name, const pb::CreateTokenRequest& request,
                                 const std::stop_token& stop = {});
   pb::ClientList list_clients(const std::stop_token& stop = {});
-  // Revokes the tokens with `name` that were created until `unix_ms`, or until the leader's time if that is later.
-  pb::ClientStatus revoke_client(const std::string& name, std::int64_t unix_ms, const std::stop_token& stop = {});
+  pb::ClientStatus revoke_client(const std::string& name, const std::stop_token& stop = {});
+  pb::ClientStatus revoke_client(const std::string& name, std::int64_t /*unix_ms*/, const std::stop_token& stop) {
+    return revoke_client(name, stop);
+  }
 
  private:
   std::unique_ptr<LeaderConnection> connection_;

@@ -17,7 +17,6 @@
 #include "coordinator/leader/ticket_table.h"
 #include "coordinator/leader/worker_protocol.h"
 #include "coordinator/sort/sort_admission.h"
-#include "coordinator/store/catalog_restore.h"
 #include "util/version.h"
 
 namespace pipesort::coordinator {
@@ -42,34 +41,6 @@ TermState begin_term(catalog::CatalogStore& store, CoordinatorEnvironment& envir
   return term;
 }
 
-// If a worker knows a leader that the catalog has not had, a later version of the catalog, or a restored catalog that
-// has replaced it, either this leader has been deposed, and the commit fails, or etcd has been restored from a
-// snapshot. The next term then begins as after the restore of a backup.
-void end_term_if_outdated(TermState& term, catalog::CatalogStore& store, const pb::Registration& registration,
-                          bool has_any_registration) {
-  const auto known = std::ranges::find(registration.known_leaders(), term.catalog_id, &pb::StoredLeader::catalog_id);
-  if (known == registration.known_leaders().end()) return;
-  // A snapshot may have caught up with the worker's version since it was restored.
-  const auto next_term =
-      std::ranges::upper_bound(term.term_starts, known->leader_revision(), {}, &pb::TermStart::leader_revision);
-  const std::uint64_t announced_version =
-      has_any_registration ? term.catalog_version : term.term_starts.back().catalog_version();
-  const std::uint64_t version = next_term == term.term_starts.end() ? announced_version : next_term->catalog_version();
-  const bool is_unknown_leader =
-      next_term != term.term_starts.begin() && std::prev(next_term)->leader_revision() != known->leader_revision();
-  const bool has_successor = !known->successor_prefix().empty();
-  if (!is_unknown_leader && !has_successor && known->catalog_version() <= version) return;
-  commit_restored_catalog(store, term.environment.generate_id(), term.environment.get_unix_ms(),
-                          /*min_outdated_revision=*/std::min(known->leader_revision() + 1, term.leader_revision));
-  const std::string message = fmt::format(
-      "worker {} has seen leader_revision={} and catalog_version={}{}, but etcd is back at leader_revision={} and "
-      "catalog_version={}",
-      registration.worker(), known->leader_revision(), known->catalog_version(),
-      has_successor ? " before a restore" : "", term.leader_revision, version);
-  term.record_event("", "catalog_id_renewed", message);
-  throw catalog::LeadershipLost(message);
-}
-
 pb::NodeStatus make_node_status(const WorkerInfo& worker) {
   pb::NodeStatus status;
   status.set_name(worker.name);
@@ -92,8 +63,7 @@ pb::NodeStatus make_node_status(const WorkerInfo& worker) {
 struct Coordinator::State {
   State(catalog::CatalogStore& store, CoordinatorEnvironment& environment, std::int64_t leader_revision,
         const CoordinatorOptions& options, catalog::CatalogEntries entries)
-      : catalog_store(store),
-        term(begin_term(store, environment, leader_revision, options, entries)),
+      : term(begin_term(store, environment, leader_revision, options, entries)),
         cluster(term, entries),
         leases(term, cluster.membership, cluster.datasets,
                take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix)),
@@ -111,36 +81,13 @@ struct Coordinator::State {
     }
   }
 
-  // A new leader must await every worker that a client can have seen, and must recognize a snapshot that lacks one.
-  void commit_new_workers(const pb::Registration& registration, std::size_t previous_worker_count) {
-    const auto& known_leaders = registration.known_leaders();
-    if (previous_worker_count == 0 && !cluster.clients.has_previous_catalog() && !known_leaders.empty() &&
-        std::ranges::count(known_leaders, term.catalog_id, &pb::StoredLeader::catalog_id) == 0) {
-      term.record_event("", "catalog_replaced",
-                        fmt::format("the catalog is empty, but worker {} has had another one; all tokens are revoked",
-                                    registration.worker()));
-      cluster.clients.stage_catalog_loss();
-    }
-    if (cluster.clients.is_catalog_restored()) {
-      cluster.membership.adopt_workers(registration.worker_names());
-    } else {
-      cluster.membership.stage_foreign_workers(registration.worker_names());
-    }
-    if (cluster.membership.get_workers().size() == previous_worker_count) return;
-    cluster.membership.stage_catalog_version();
-    cluster.membership.stage_changed_records();
-    term.catalog.commit();
-  }
-
   void commit_with_deletions() {
     cluster.datasets.stage_unpinned_deletions();
     term.catalog.commit();
   }
 
-  void commit_removal(std::uint64_t request_id, const std::string& subject, const pb::DatasetList& datasets,
-                      bool is_named_client) {
-    for (const pb::DatasetStatus& dataset : datasets.datasets())
-      cluster.datasets.stage_retirement(dataset.name(), is_named_client);
+  void commit_removal(std::uint64_t request_id, const std::string& subject, const pb::DatasetList& datasets) {
+    for (const pb::DatasetStatus& dataset : datasets.datasets()) cluster.datasets.stage_retirement(dataset.name());
     removals.stage_result(request_id, subject, datasets);
     commit_with_deletions();
     queue.request_scheduling();
@@ -178,7 +125,6 @@ struct Coordinator::State {
     return queue.find_job(attempt.key());
   }
 
-  catalog::CatalogStore& catalog_store;
   TermState term;
   ClusterState cluster;
   LeaseTable leases;
@@ -202,18 +148,8 @@ Coordinator::~Coordinator() = default;
 
 void Coordinator::handle_worker_message(ConnectionId connection, const pb::WorkerMessage& message) {
   state_->begin_input();
-  if (message.has_registration() && !state_->cluster.membership.find_successor_prefix(message.registration())) {
-    end_term_if_outdated(state_->term, state_->catalog_store, message.registration(),
-                         state_->cluster.membership.has_any_registration());
-  }
   const bool was_awaiting_workers = state_->cluster.membership.is_awaiting_workers();
-  const std::size_t worker_count = state_->cluster.membership.get_workers().size();
   apply_worker_message(state_->cluster, connection, message);
-  if (message.has_registration() && state_->cluster.membership.find_worker(connection) != nullptr) {
-    state_->commit_new_workers(message.registration(), worker_count);
-    if (state_->cluster.clients.stage_reported_revocations(message.registration().revocations()))
-      state_->term.catalog.commit();
-  }
   state_->end_input();
   if (was_awaiting_workers && !state_->cluster.membership.is_awaiting_workers()) handle_tick();
 }
@@ -246,7 +182,6 @@ void Coordinator::handle_tick() {
   state_->leases.stage_expirations();
   state_->cluster.membership.stage_changed_records();
   state_->commit_with_deletions();
-  state_->cluster.membership.announce_worker_names();
   state_->end_input();
 }
 
@@ -381,19 +316,18 @@ pb::Manifest Coordinator::get_manifest(const std::string& name) const {
 }
 
 pb::DatasetList Coordinator::remove_dataset(const std::string& name, std::optional<std::uint64_t> dataset_id,
-                                            std::uint64_t request_id, bool is_named_client) {
+                                            std::uint64_t request_id) {
   state_->begin_input();
   if (const pb::DatasetList* result = state_->removals.find_result(request_id, name)) return *result;
   pb::DatasetList removed;
   if (dataset_id && state_->cluster.datasets.get_by_name(name)->get_id() != *dataset_id) return removed;
   removed.add_datasets()->set_name(name);
-  state_->commit_removal(request_id, name, removed, is_named_client);
+  state_->commit_removal(request_id, name, removed);
   return removed;
 }
 
 pb::DatasetList Coordinator::expire_datasets(const std::string& prefix, double min_age_seconds,
-                                             std::uint32_t keep_count, bool dry_run, std::uint64_t request_id,
-                                             bool is_named_client) {
+                                             std::uint32_t keep_count, bool dry_run, std::uint64_t request_id) {
   state_->begin_input();
   if (!(min_age_seconds >= 0)) throw InvalidInputError("min_age_seconds={} is negative", min_age_seconds);
   if (const pb::DatasetList* result = state_->removals.find_result(request_id, prefix)) return *result;
@@ -401,7 +335,7 @@ pb::DatasetList Coordinator::expire_datasets(const std::string& prefix, double m
   pb::DatasetList expired =
       select_expired_datasets(list_datasets(), prefix, now_unix_ms - min_age_seconds * 1000, keep_count);
   if (dry_run) return expired;
-  state_->commit_removal(request_id, prefix, expired, is_named_client);
+  state_->commit_removal(request_id, prefix, expired);
   return expired;
 }
 
@@ -463,21 +397,8 @@ ClientTable& Coordinator::get_clients() { return state_->cluster.clients; }
 
 CatalogLineage& Coordinator::get_lineage() { return state_->cluster.lineage; }
 
-void Coordinator::admit_client(const net::ClientIdentity& client) {
-  state_->cluster.clients.stage_use(client);
-  state_->term.catalog.commit();
-}
-
-void Coordinator::require_current_revocations() const {
-  if (!state_->cluster.membership.is_awaiting_confirmation()) return;
-  throw UnavailableError("the new leader serves this request of a named client only after the workers have registered");
-}
-
-void Coordinator::require_current_prefix() const { state_->cluster.membership.require_current_prefix(); }
-
-pb::ClientStatus Coordinator::revoke_client(const std::string& name, std::int64_t caller_unix_ms) {
-  pb::ClientStatus status = state_->cluster.clients.stage_revocation(name, caller_unix_ms);
-  state_->term.catalog.commit();
+pb::ClientStatus Coordinator::revoke_client(const std::string& name) {
+  pb::ClientStatus status = state_->cluster.clients.revoke_tokens(name);
   std::vector<std::string> upload_ids;
   for (const auto& [job_id, job] : state_->queue.get_jobs()) {
     const pb::JobRecord& record = job->get_record();
@@ -488,7 +409,5 @@ pb::ClientStatus Coordinator::revoke_client(const std::string& name, std::int64_
   for (const std::string& job_id : upload_ids) cancel_job(job_id);
   return status;
 }
-
-pb::ClientList Coordinator::list_clients() const { return state_->cluster.clients.list_clients(); }
 
 }  // namespace pipesort::coordinator

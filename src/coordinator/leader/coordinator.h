@@ -84,10 +84,10 @@ class Coordinator {
   // given and the name refers to another dataset. Returns the name if it was removed. A call that repeats a nonzero
   // `request_id` removes nothing, and returns the first call's names, here and below.
   pb::DatasetList remove_dataset(const std::string& name, std::optional<std::uint64_t> dataset_id = std::nullopt,
-                                 std::uint64_t request_id = 0, bool is_named_client = false);
+                                 std::uint64_t request_id = 0);
   // Removes the datasets that select_expired_datasets() chooses. Returns them, and removes nothing if `dry_run`.
   pb::DatasetList expire_datasets(const std::string& prefix, double min_age_seconds, std::uint32_t keep_count,
-                                  bool dry_run, std::uint64_t request_id = 0, bool is_named_client = false);
+                                  bool dry_run, std::uint64_t request_id = 0);
 
   // Leases survive a failover. `client_name` is empty for an administrator.
   pb::ReadLease acquire_lease(const std::string& name, const std::string& client_name = "");
@@ -107,16 +107,9 @@ class Coordinator {
   // The parts that admit clients and workers.
   ClientTable& get_clients();
   CatalogLineage& get_lineage();
-
-  // Records the first use of a named client's token. Throws AuthenticationError if it has been revoked.
-  void admit_client(const net::ClientIdentity& client);
-  // Throws UnavailableError while the leader waits for the workers to reveal a snapshot that lacks a revocation.
-  void require_current_revocations() const;
-  // Throws UnavailableError if the only workers that have connected have left this catalog for a restored one.
-  void require_current_prefix() const;
-  // Revokes the tokens with `name` that were created until now, or until `caller_unix_ms` if that is later.
-  pb::ClientStatus revoke_client(const std::string& name, std::int64_t caller_unix_ms);
-  pb::ClientList list_clients() const;
+  // Revokes the tokens with `name`, and cancels their unfinished uploads.
+  pb::ClientStatus revoke_client(const std::string& name);
+  pb::ClientStatus revoke_client(const std::string& name, std::int64_t /*unix_ms*/) { return revoke_client(name); }
 
  private:
   struct State;

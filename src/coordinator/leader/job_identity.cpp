@@ -132,8 +132,4 @@ void migrate_job_record(const JobHistory& history, pb::JobRecord& record) {
   status.set_owner(status.submitted_by());
 }
 
-bool is_named_client(const std::string& client_name) {
-  return !client_name.empty() && client_name != net::get_administrator().name;
-}
-
 }  // namespace pipesort::coordinator

@@ -49,7 +49,4 @@ bool is_own_output(const pb::DatasetHeader& header, const pb::JobRecord& record)
 // Fills in what earlier releases have not stored. Does nothing to a current record.
 void migrate_job_record(const JobHistory& history, pb::JobRecord& record);
 
-// `client_name` is JobStatus.submitted_by, which is empty for the leader's own jobs.
-bool is_named_client(const std::string& client_name);
-
 }  // namespace pipesort::coordinator

@@ -194,15 +194,6 @@ std::string JobQueue::submit_job(pb::JobRequest request, const std::string& clie
   pb::JobRecord record;
   if (const pb::JobRecord* answer = find_answering_attempt(attempts, request, record)) return answer->key();
 
-  // Unlike the retirement of a dataset, the deletion of an export cannot be provisional.
-  const bool deletes_export =
-      request.has_unexport() ||
-      (request.has_export_() && (request.export_().replace() || !record.succeeded_attempt_id().empty()));
-  if (deletes_export && is_named_client(client_name) && cluster_.membership.may_catalog_be_outdated()) {
-    throw UnavailableError(
-        "the new leader lets a named client delete an export only after most workers have registered: start those "
-        "that are down, or run `nodes remove`");
-  }
   record.set_argument_fingerprint(compute_argument_fingerprint(request));
   record.mutable_path_prefixes()->Assign(path_prefixes.begin(), path_prefixes.end());
   pb::JobStatus& status = *record.mutable_status();

@@ -132,7 +132,7 @@ void JobRunner::release_task(TaskId task_id) {
 }
 
 void JobRunner::mark_replica_bad(const std::string& worker, std::uint64_t file_id) {
-  cluster_.membership.set_replica_bad(worker, file_id, true);
+  cluster_.membership.get_damage().set_replica_bad(worker, file_id, true);
 }
 
 void JobRunner::commit_progress(const pb::SortProgress& progress) {
@@ -145,7 +145,8 @@ void JobRunner::commit_progress(const pb::SortProgress& progress) {
 void JobRunner::update_placement(pb::Manifest manifest,
                                  const std::vector<std::pair<std::string, std::uint64_t>>& rewritten_replicas) {
   cluster_.datasets.stage_placement(std::move(manifest));
-  for (const auto& [worker, file_id] : rewritten_replicas) cluster_.membership.set_replica_bad(worker, file_id, false);
+  for (const auto& [worker, file_id] : rewritten_replicas)
+    cluster_.membership.get_damage().set_replica_bad(worker, file_id, false);
   term_.catalog.commit();
 }
 

@@ -66,7 +66,7 @@ void JobRunner::publish(pb::Manifest manifest) {
   if (record_.has_put_commit()) (*header.mutable_source_fingerprints())[""] = record_.put_commit().source_fingerprint();
   term_.catalog.stage_and_commit([&] {
     stage_end(pb::JobStatus::succeeded);
-    cluster_.datasets.stage_publication(std::move(manifest), is_named_client(record_.status().submitted_by()));
+    cluster_.datasets.stage_publication(std::move(manifest));
     on_outcome_(record_);
   });
 }

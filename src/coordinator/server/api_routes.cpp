@@ -199,9 +199,9 @@ pb::ExpireResult make_removal_result(const pb::DatasetList& removed) {
 
 HttpResponse remove_dataset(LeaderState& state, const HttpRequest& request) {
   refuse_body_fields(request);
-  return {format_json(make_removal_result(
-      state.call(&Coordinator::remove_dataset, request.path_parameter, parse_query_id(request, "dataset_id"),
-                 parse_query_id(request, "request_id").value_or(0), !request.client.is_administrator())))};
+  return {format_json(make_removal_result(state.call(&Coordinator::remove_dataset, request.path_parameter,
+                                                     parse_query_id(request, "dataset_id"),
+                                                     parse_query_id(request, "request_id").value_or(0))))};
 }
 
 HttpResponse expire_datasets(LeaderState& state, const net::ClientIdentity& client, const pb::ExpireRequest& request,
@@ -214,7 +214,7 @@ HttpResponse expire_datasets(LeaderState& state, const net::ClientIdentity& clie
   client.require_access(net::Access::kWrite, "all datasets with the prefix", request.prefix());
   const pb::DatasetList removed =
       state.call(&Coordinator::expire_datasets, request.prefix(), request.older_than_seconds(), request.keep_count(),
-                 request.dry_run(), request.request_id(), !client.is_administrator());
+                 request.dry_run(), request.request_id());
   const pb::ExpireResult result = make_removal_result(removed);
   if (!request.dry_run()) audit.add_field("datasets", fmt::to_string(fmt::join(result.removed(), " ")));
   return {format_json(result)};
