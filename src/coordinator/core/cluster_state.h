@@ -17,8 +17,7 @@ struct ClusterState {
   // Takes the entries of these parts out of `entries`.
   ClusterState(TermState& leader_term, catalog::CatalogEntries& entries)
       : term(leader_term),
-        membership(term, take_catalog_entries<pb::WorkerRecord>(entries, kWorkerPrefix),
-                   take_catalog_entries<pb::WorkerRecord>(entries, kRemovedWorkerPrefix)),
+        membership(term, take_catalog_entries<pb::WorkerRecord>(entries, kWorkerPrefix)),
         lineage(term, membership, entries),
         clients(term, membership, entries),
         tasks(membership),
