@@ -129,7 +129,7 @@ struct GlobRequest {
   PathList roots;
   PathPrefixes prefixes;
   std::stop_token stop;
-  bool skips_forbidden_directories = false;
+  bool skips_failed_disks = false;
 };
 
 // Walks below one root, as a call of that root's queue.
@@ -139,7 +139,6 @@ class RootWalker {
     std::vector<std::string> paths;
     pb::SkippedPaths skipped;
     std::set<fs::path> entered_roots;
-    std::set<fs::path> forbidden_directories;
     // The last IoError. Any but a DiskFailedError has ended the walk.
     std::exception_ptr error;
   };
@@ -153,7 +152,7 @@ class RootWalker {
   // `path` is the root, or lies below it. Call it once.
   Result walk_path(const fs::path& path, Components pattern) {
     try {
-      if (skip_if_forbidden(path, F_OK, path)) return std::move(result_);
+      require_permissions(path, F_OK);
       // A root that has disappeared may be an unmounted disk, whose files would be left out silently.
       if (io::get_file_type(root_) != S_IFDIR) {
         throw IoError(
@@ -184,7 +183,7 @@ class RootWalker {
     }
     record_entered_roots(io::resolve_existing_prefix(path));
     const bool is_literal = !pattern.empty() && !has_wildcard(pattern.front());
-    if (skip_if_forbidden(path, is_literal ? X_OK : R_OK | X_OK, path)) return;
+    require_permissions(path, is_literal ? X_OK : R_OK | X_OK);
     // The writer of a directory also writes its subdirectories. Those of a root have unrelated writers.
     if (path != root_ || !is_literal || pattern.size() == 1) storage::reject_unfinished_directory(path);
     if (is_literal) return visit(path / pattern.front(), pattern.subspan(1), depth + 1);
@@ -197,7 +196,7 @@ class RootWalker {
         visit(path / name, pattern.subspan(pattern.empty() ? 0 : 1), depth + 1);
       } catch (const io::DiskFailedError&) {
         // The other entries may lie on other volumes.
-        if (!request_.skips_forbidden_directories) throw;
+        if (!request_.skips_failed_disks) throw;
         result_.error = std::current_exception();
       }
     }
@@ -209,23 +208,17 @@ class RootWalker {
     }
   }
 
-  // Returns whether `path` lacks the permissions `mode`, and records `directory` then. Throws InvalidInputError
-  // instead, unless the request skips such directories.
-  bool skip_if_forbidden(const fs::path& path, int mode, const fs::path& directory) {
-    if (io::get_file_system().access(path, mode) == 0 || errno != EACCES) return false;
-    if (!request_.skips_forbidden_directories) {
-      throw InvalidInputError("cannot list {}: {}", path.string(), describe_errno());
-    }
-    result_.forbidden_directories.insert(directory);
-    result_.entered_roots.insert(root_);
-    return true;
+  // Throws InvalidInputError if `path` lacks the permissions `mode`.
+  static void require_permissions(const fs::path& path, int mode) {
+    if (io::get_file_system().access(path, mode) == 0 || errno != EACCES) return;
+    throw InvalidInputError("cannot list {}: {}", path.string(), describe_errno());
   }
 
-  // Follows a symbolic link if its target exists and is below a root. Returns 0 for a missing or skipped path.
+  // Follows a symbolic link if its target exists and is below a root. Returns 0 for a missing path.
   mode_t get_type(const fs::path& path) {
     const mode_t entry_type = io::get_entry_type(path);
     if (entry_type != S_IFLNK) return entry_type;
-    if (skip_if_forbidden(path, F_OK, path.parent_path())) return 0;
+    require_permissions(path, F_OK);
     if (io::get_file_system().access(path, F_OK) != 0 && errno == ELOOP) {
       throw InvalidInputError("path {:?} is a cycle of symbolic links", path.string());
     }
@@ -285,14 +278,13 @@ class GlobWalker {
  public:
   GlobWalker(GlobRequest request, const storage::RootCalls& calls, pb::SkippedPaths& skipped,
              const MemoryCallback& reserve_memory, const RootCallback& on_unusable_root,
-             const RootCallback& on_entered_root, const RootCallback& on_forbidden_directory)
+             const RootCallback& on_entered_root)
       : request_(std::move(request)),
         calls_(calls),
         skipped_(skipped),
         memory_(std::make_shared<MemoryRelay>(reserve_memory)),
         on_unusable_root_(on_unusable_root),
-        on_entered_root_(on_entered_root),
-        on_forbidden_directory_(on_forbidden_directory) {}
+        on_entered_root_(on_entered_root) {}
   GlobWalker(const GlobWalker&) = delete;
   GlobWalker& operator=(const GlobWalker&) = delete;
   ~GlobWalker() { memory_->disconnect(); }
@@ -310,7 +302,6 @@ class GlobWalker {
       for (std::string& match : result.paths) matches_.push_back({std::move(match), &root});
       storage::merge_skipped_paths(skipped_, result.skipped, "");
       if (on_entered_root_) std::ranges::for_each(result.entered_roots, on_entered_root_);
-      for (const fs::path& directory : result.forbidden_directories) on_forbidden_directory_(directory);
       if (result.error) std::rethrow_exception(result.error);
     } catch (const IoError&) {
       if (!on_unusable_root_) throw;
@@ -327,7 +318,6 @@ class GlobWalker {
   const std::shared_ptr<MemoryRelay> memory_;
   const RootCallback& on_unusable_root_;
   const RootCallback& on_entered_root_;
-  const RootCallback& on_forbidden_directory_;
   std::vector<GlobMatch> matches_;
 };
 
@@ -410,11 +400,10 @@ void require_path_prefix(const fs::path& resolved_path, const PathList& roots, c
 std::vector<GlobMatch> match_glob(const std::string& pattern, const storage::RootCalls& calls,
                                   pb::SkippedPaths& skipped, const std::stop_token& stop,
                                   const MemoryCallback& reserve_memory, const PathPrefixes& prefixes,
-                                  const RootCallback& on_unusable_root, const RootCallback& on_entered_root,
-                                  const RootCallback& on_forbidden_directory) {
+                                  const RootCallback& on_unusable_root, const RootCallback& on_entered_root) {
   const PathList& roots = calls.get_roots();
-  GlobWalker walker({pattern, roots, prefixes, stop, static_cast<bool>(on_forbidden_directory)}, calls, skipped,
-                    reserve_memory, on_unusable_root, on_entered_root, on_forbidden_directory);
+  GlobWalker walker({pattern, roots, prefixes, stop, static_cast<bool>(on_unusable_root)}, calls, skipped,
+                    reserve_memory, on_unusable_root, on_entered_root);
   try {
     walk_roots(walker, pattern, roots);
   } catch (const IoError& error) {
