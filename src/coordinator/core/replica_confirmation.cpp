@@ -64,7 +64,7 @@ void ReplicaConfirmation::handle_report(const std::string& worker, const pb::Tas
   has_failed_task_ |= report.state() != pb::TaskReport::succeeded || !report.dataset_result().files().empty();
   if (dataset_.get_manifest() != manifest_) return;
   for (const pb::FileResult& file : report.dataset_result().files()) {
-    membership_.set_replica_bad(worker, file.file_id(), true);
+    membership_.get_damage().set_replica_bad(worker, file.file_id(), true);
   }
   if (!has_failed()) start_next_task(worker);
 }

@@ -16,7 +16,7 @@ constexpr std::uint64_t kRecordCount = 10;
 
 struct NamedClient {
   NamedClient(const net::Credentials& cluster, const std::string& name, ClientRole role)
-      : token(net::derive_token(cluster.token, net::format_claims(name, role, /*created_unix_ms=*/1))),
+      : token(net::derive_token(cluster.token, net::format_claims(name, role, /*token_id=*/1))),
         identity(cluster.authenticate(token).value_or(net::ClientIdentity())),
         transport({.credentials = {.ca_path = cluster.ca_path, .token = token}}) {}
 
@@ -36,7 +36,9 @@ pb::LeaseGrant make_grant(std::uint64_t lease_id, std::int64_t leader_revision, 
 
 class ReplicaSignatureTest : public StorageTest {
  protected:
-  ReplicaSignatureTest() { net::set_revocations(node->transport, {}); }
+  ReplicaSignatureTest() {
+    net::set_listed_tokens(node->transport, {{"monitor", 1}, {"reader", 1}, {"writer", 1}, {"other", 1}});
+  }
 
   // Returns the request with which `client` reads `file` under a lease.
   static pb::ReadFileRequest make_signed_read(const NamedClient& client, const pb::DataFile& file,
