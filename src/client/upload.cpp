@@ -20,6 +20,7 @@
 #include "util/concurrency/parallel.h"
 #include "util/cpu_count.h"
 #include "util/crc32.h"
+#include "util/job_reference.h"
 #include "util/logging.h"
 #include "util/random_id.h"
 #include "util/utf8.h"
@@ -78,11 +79,11 @@ void validate_file_counts(const UploadListing& listing, const storage::InputExpe
 // Cuts the concatenated inputs into data files, and writes them to the workers that the put job allocates.
 class Uploader {
  public:
-  Uploader(ApiClient& api, Transfer& transfer, std::string job_id, const UploadListing& listing,
+  Uploader(ApiClient& api, Transfer& transfer, std::string job_reference, const UploadListing& listing,
            const record::InputLayout& layout, const storage::InputExpectation& expectation, bool compresses)
       : api_(api),
         transfer_(transfer),
-        job_id_(std::move(job_id)),
+        job_reference_(std::move(job_reference)),
         listing_(listing),
         inputs_(listing.inputs),
         layout_(layout),
@@ -315,7 +316,7 @@ class Uploader {
   }
 
   pb::PutAllocation allocate_files(const pb::PutAllocationRequest& request, const std::stop_token& stop) {
-    pb::PutAllocation allocation = api_.allocate_put_files(job_id_, request, stop);
+    pb::PutAllocation allocation = api_.allocate_put_files(job_reference_, request, stop);
     dataset_id_ = allocation.dataset_id();
     preferred_record_count_ = std::max<std::uint64_t>(allocation.preferred_record_count(), 1);
     for (const auto& [worker, address] : allocation.worker_addresses()) addresses_[worker] = address;
@@ -324,7 +325,7 @@ class Uploader {
 
   ApiClient& api_;
   Transfer& transfer_;
-  const std::string job_id_;
+  const std::string job_reference_;
   const UploadListing& listing_;
   const std::vector<record::InputSource>& inputs_;
   const record::InputLayout layout_;
@@ -382,9 +383,9 @@ pb::PutCommitRequest summarize_inputs(const UploadListing& listing, const storag
 // continues. The upload's own error matters more than a failure to cancel, after which the job ends by its timeout.
 bool try_cancel_own_job(ApiClient& api, const pb::JobRequest& request, pb::JobStatus& job) {
   try {
-    job = api.get_job(job.job_id());
+    job = api.get_job(format_job_reference(job));
     if (is_job_finished(job) || !is_submitted_with(job, request) || job.is_upload_complete()) return false;
-    job = api.cancel_job(job.job_id());
+    job = api.cancel_job(format_job_reference(job));
   } catch (const Error& error) {
     // The token has been revoked, which is also why the upload has failed.
     if (error.get_code() == ErrorCode::kRefused) throw;
@@ -415,7 +416,7 @@ pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const UploadLis
     }
     // A request that was sent again gets its own job without a check, although another client has completed it.
     const bool is_unchecked = status.state() == pb::JobStatus::succeeded && is_submitted_with(status, request);
-    return is_unchecked ? api.commit_put(status.job_id(), summary, stop) : status;
+    return is_unchecked ? api.commit_put(format_job_reference(status), summary, stop) : status;
   } catch (const CancelledError&) {
     throw UnavailableError("interrupted before the outcome of job {} was known", request.job_id());
   }
@@ -458,18 +459,19 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
   if (is_job_finished(status)) return status;
   // The coordinator compares the request with that of the client that has completed the upload.
   const auto commit_without_upload = [&] {
-    return api.commit_put(status.job_id(), summarize_inputs(listing, expectation, layout.record_size, status, stop),
-                          stop);
+    return api.commit_put(format_job_reference(status),
+                          summarize_inputs(listing, expectation, layout.record_size, status, stop), stop);
   };
   const auto upload_records = [&] {
     Transfer transfer(transport, layout.record_size, options.on_progress);
     transfer.set_total_bytes(request.put().expected_bytes());
-    Uploader uploader(api, transfer, status.job_id(), listing, layout, expectation, request.put().compress());
+    Uploader uploader(api, transfer, format_job_reference(status), listing, layout, expectation,
+                      request.put().compress());
     std::vector<pb::DataFile> files;
     const auto upload = [&](const std::stop_token& upload_stop) { files = uploader.upload(upload_stop); };
     const auto keep_alive = [&](const std::stop_token& call_stop) {
       uploader.probe_omitted_workers();
-      api.allocate_put_files(status.job_id(), {}, call_stop);
+      api.allocate_put_files(format_job_reference(status), {}, call_stop);
     };
     run_with_keep_alive(upload, kKeepAliveInterval, keep_alive, stop);
     pb::PutCommitRequest commit = make_commit_request(uploader.get_tally());
@@ -495,10 +497,10 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
     }
   }
   try {
-    return commit ? api.commit_put(status.job_id(), *commit, stop) : commit_without_upload();
+    return commit ? api.commit_put(format_job_reference(status), *commit, stop) : commit_without_upload();
   } catch (const CancelledError&) {
     if (!stop.stop_requested()) throw;
-    if (is_submitted_with(status, request) && commit && api.cancel_job(status.job_id()).has_error()) throw;
+    if (is_submitted_with(status, request) && commit && api.cancel_job(format_job_reference(status)).has_error()) throw;
     throw UnavailableError("interrupted before job {} had confirmed the records", status.job_id());
   }
 }
