@@ -29,8 +29,7 @@ void ChunkLoader::run(const std::stop_token& stop) {
   ThreadGroup threads(stop);
   for (std::size_t index = 0; index < disk_count * round_.settings.readers_per_disk; ++index)
     threads.spawn("read", std::bind_front(&ChunkLoader::read_disk, this, index % disk_count));
-  threads.spawn("fetch", std::bind_front(&ChunkLoader::run_fetch_threads, this));
-  threads.join();
+  threads.run_and_join(std::bind_front(&ChunkLoader::run_fetch_threads, this));
 }
 
 // Most members never fetch. The disk monitor has the condition checked periodically.

@@ -104,13 +104,12 @@ RangeBuilder::Output RangeBuilder::sort_ranges(const std::stop_token& stop) {
     threads.spawn("sort", std::bind_front(&RangeBuilder::receive_batches, this, std::ref(store)));
   }
   threads.spawn("progress", std::bind_front(&RangeBuilder::follow_progress, this, std::ref(store)));
-  threads.spawn("merge-limit", std::bind_front(&RangeBuilder::follow_merge_limit, this, std::ref(store)));
   threads.spawn("merge", [&](const std::stop_token& thread_stop) {
     output = merge_runs(store, thread_stop);
     merged.request_stop();
   });
   try {
-    threads.join();
+    threads.run_and_join(std::bind_front(&RangeBuilder::follow_merge_limit, this, std::ref(store)));
   } catch (const CancelledError&) {
     if (!output) throw;
   }

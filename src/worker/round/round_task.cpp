@@ -126,10 +126,9 @@ class RoundTask final : public Task {
     pipeline_.emplace(round_, stop);
     has_pipeline_ = true;
     ThreadGroup threads(stop);
-    threads.spawn("disk-monitor", std::bind_front(monitor_disks, std::ref(round_), std::ref(*pipeline_->sender)));
     threads.spawn("scan", [&](const std::stop_token& thread_stop) { pipeline_->sender->run(thread_stop); });
     threads.spawn("build", [&](const std::stop_token& thread_stop) { build_result(thread_stop); });
-    threads.join();
+    threads.run_and_join(std::bind_front(monitor_disks, std::ref(round_), std::ref(*pipeline_->sender)));
     // The parity accumulator serves the other members until the round ends.
     round_.state.wait(stop, [](const RoundState& /*state*/) { return false; });
   }

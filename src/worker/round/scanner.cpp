@@ -29,8 +29,7 @@ void Scanner::send(const std::stop_token& stop) {
   threads.spawn("load", std::bind_front(&ChunkLoader::run, &loader_));
   for (PartitionLane& lane : lanes_.open(threads.get_stop_token()))
     threads.spawn("partition", std::bind_front(&Scanner::partition_chunks, this, std::ref(lane)));
-  threads.spawn("markers", std::bind_front(&Scanner::send_markers, this));
-  threads.join();
+  threads.run_and_join(std::bind_front(&Scanner::send_markers, this));
 }
 
 void Scanner::partition_chunks(PartitionLane& lane, const std::stop_token& stop) {
