@@ -170,6 +170,8 @@ std::string format_job_progress(const pb::JobStatus& status) {
 std::string format_job_result(const pb::JobStatus& status) {
   std::string text = fmt::format("job {} {}", status.job_id(), pb::JobStatus::State_Name(status.state()));
   if (client::is_job_finished(status)) text += " in " + format_seconds(status.elapsed_seconds());
+  if (status.attempt() > 1) text += fmt::format(", attempt {}", status.attempt());
+  if (status.is_unchanged()) text += ", unchanged";
   if (status.state() == pb::JobStatus::succeeded) {
     if (status.record_count() > 0) text += fmt::format(", {} records", status.record_count());
     if (status.request().sort().unique() != pb::keep_all)

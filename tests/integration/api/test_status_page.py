@@ -313,7 +313,7 @@ def test_timeline_of_1000_workers_fits_half_the_window_and_puts_the_last_sender_
     markup = "<img src=x id=injected>"
     sort_round["phases"][1]["laggards"] = [{"worker": "worker-9", "cause": "slow_cpu", "evidence": markup}]
     open_page(browser, cluster)
-    replace_document(browser, "v1/jobs/sort", status)
+    replace_document(browser, "v1/jobs/administrator~sort~1", status)
     wait_for_text(browser, "laggards", f"worker-9 slow cpu {markup}")
     assert count_elements(browser, "#injected") == 0
     assert count_elements(browser, "#timeline *") < 50

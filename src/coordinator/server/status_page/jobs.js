@@ -14,6 +14,9 @@ const PHASE_ORDER = [
   'waiting_to_encode', 'replicate', 'encode', 'commit',
 ];
 
+// Names one attempt. All attempts of a job, and the jobs of other clients, can have the same ID.
+export const getJobReference = (job) => `${job.owner}~${job.job_id}~${job.attempt}`;
+
 export const isUnfinished = (job) => job.state === 'queued' || job.state === 'running';
 export const isAutomatic = (job) => job.kind === 'repair' && job.request.priority === AUTOMATIC_PRIORITY;
 
@@ -74,7 +77,8 @@ export function describePhases(job) {
 export function listEarlierJobs(job, jobs) {
   const removeNumbers = (text) => text.replace(/[\d._:-]+/g, '');
   const isSimilar = (first, second) => first !== '' && removeNumbers(first) === removeNumbers(second);
-  return jobs.slice(0, jobs.findIndex((other) => other.job_id === job.job_id))
+  return jobs.slice(0, jobs.findIndex((other) => getJobReference(other) === getJobReference(job)))
+    .filter((other) => !other.is_unchanged)
     .filter((other) => other.kind === job.kind && other.state === 'succeeded' &&
       (isSimilar(job.job_id, other.job_id) || isSimilar(describeDatasets(job), describeDatasets(other))))
     .slice(-MAX_EARLIER_JOB_COUNT).reverse();

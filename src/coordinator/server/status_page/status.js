@@ -8,7 +8,7 @@ import {
 import {createElement, setKey, updateChildren} from './dom.js';
 import {
   describeDatasets, describeDeadline, describePhases, describeRemainingTime, describeSize, describeSlowdown,
-  getPredictedTimes, isAutomatic, isUnfinished, listEarlierJobs, listSignificantPhases,
+  getJobReference, getPredictedTimes, isAutomatic, isUnfinished, listEarlierJobs, listSignificantPhases,
 } from './jobs.js';
 
 const REFRESH_INTERVAL_MS = 2000;
@@ -57,7 +57,7 @@ function fillTable(id, headings, rows) {
 
 function createJobLink(job) {
   const link = createElement('a', 'name', job.job_id);
-  link.href = `#${new URLSearchParams({job: job.job_id})}`;
+  link.href = `#${new URLSearchParams({job: getJobReference(job)})}`;
   return link;
 }
 
@@ -140,7 +140,7 @@ function showNotices({jobs, job, linkedJobId}) {
     notices.push(createElement('p', 'failed', `Job ${linkedJobId} does not exist, or has left the history.`));
   }
   const runningJob = findRunningJob(jobs);
-  if (runningJob && runningJob.job_id !== job?.job_id) {
+  if (runningJob && (!job || getJobReference(runningJob) !== getJobReference(job))) {
     const warnings = [runningJob.deadline_at_risk && 'deadline at risk', runningJob.stragglers[0]].filter(Boolean);
     notices.push(setKey(createElement('p', '', 'Running now: ', createJobLink(runningJob),
       `, ${formatPercent(runningJob.progress)} `, createElement('b', 'warning', warnings.join(', '))), runningJob.job_id));
@@ -201,8 +201,9 @@ async function fetchState() {
   const paths = ['v1/jobs', 'v1/nodes', 'v1/datasets', 'v1/coordinators'];
   const lists = Object.assign({}, ...await Promise.all(paths.map(fetchDocument)));
   const linkedJobId = new URLSearchParams(location.hash.slice(1)).get('job');
-  const listedJob = linkedJobId ? lists.jobs.find((job) => job.job_id === linkedJobId) : selectJob(lists.jobs);
-  const job = listedJob && await fetchDocument(`v1/jobs/${encodeURIComponent(listedJob.job_id)}`);
+  const isLinked = (job) => job.job_id === linkedJobId || getJobReference(job) === linkedJobId;
+  const listedJob = linkedJobId ? lists.jobs.filter(isLinked).at(-1) : selectJob(lists.jobs);
+  const job = listedJob && await fetchDocument(`v1/jobs/${encodeURIComponent(getJobReference(listedJob))}`);
   return {...lists, linkedJobId, job};
 }
 
