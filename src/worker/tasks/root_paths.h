@@ -48,12 +48,10 @@ void require_path_prefix(const std::filesystem::path& resolved_path, const PathL
 // neither file nor directory, leaves the roots through a symbolic link or is not UTF-8, and above kMaxMatchCount
 // matches. Throws CancelledError, and RefusedError for a symbolic link that leaves `prefixes`. If `on_unusable_root` is
 // set, it is called in the handler of any IoError, which then ends only the walk of that root. `on_entered_root` is
-// called for each root that the walk enters, also through a symbolic link. If `on_forbidden_directory` is set, it is
-// called instead of an error for a root or directory that lacks permissions.
+// called for each root that the walk enters, also through a symbolic link.
 std::vector<GlobMatch> match_glob(
     const std::string& pattern, const storage::RootCalls& calls, pb::SkippedPaths& skipped, const std::stop_token& stop,
     const MemoryCallback& reserve_memory = [](std::size_t) {}, const PathPrefixes& prefixes = {},
-    const RootCallback& on_unusable_root = {}, const RootCallback& on_entered_root = {},
-    const RootCallback& on_forbidden_directory = {});
+    const RootCallback& on_unusable_root = {}, const RootCallback& on_entered_root = {});
 
 }  // namespace pipesort::worker
