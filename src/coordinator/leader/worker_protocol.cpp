@@ -64,7 +64,6 @@ void apply_registration(ClusterState& cluster, ConnectionId connection, const pb
   // Jobs learn of a restart before anything else can rely on the worker being live.
   cluster.tasks.deliver_losses();
   for (const pb::TaskReport& report : registration.tasks()) cluster.tasks.handle_report(*worker, report);
-  cluster.exports.handle_registration(worker->name);
 }
 
 void apply_heartbeat(ClusterState& cluster, ConnectionId connection, const WorkerInfo& worker,
