@@ -203,6 +203,27 @@ TEST_F(RoundRecorderTest, MemberWithoutARangeScansAlthoughItReportsTheMerge) {
   EXPECT_FALSE(describe_phase("scan").has_first_seconds());
 }
 
+TEST_F(RoundRecorderTest, RoundsOfMergeGroupsHaveTheirOwnPhases) {
+  const auto list_phase_names = [&](pb::RoundBreakdown::Kind kind, pb::RoundProgress::Phase phase) {
+    pb::RoundBreakdown header;
+    header.set_kind(kind);
+    start_round(header);
+    pb::TaskReport report;
+    report.mutable_round_progress()->set_phase(phase);
+    report.mutable_round_progress()->set_is_scan_complete(kind == pb::RoundBreakdown::distribution);
+    recorder_->add_report(0, report, /*is_truncated=*/false, get_time());
+    const pb::RoundBreakdown round = recorder_->describe_round(get_time());
+    EXPECT_EQ(round.timelines(0).end_ms_size(), round.phases_size() - 1);
+    std::vector<std::string> names;
+    for (const pb::PhaseBreakdown& description : round.phases()) names.push_back(description.name());
+    return names;
+  };
+  EXPECT_THAT(list_phase_names(pb::RoundBreakdown::distribution, pb::RoundProgress::sync),
+              testing::ElementsAre("sample", "scan", "exchange"));
+  EXPECT_THAT(list_phase_names(pb::RoundBreakdown::merge, pb::RoundProgress::merge),
+              testing::ElementsAre("sample", "exchange", "merge"));
+}
+
 TEST_F(RoundRecorderTest, LateWorkerWithOneSlowDisk) {
   const pb::Laggard laggard = explain_late_merge({.disk_busy_seconds = {0.1, 1}, .disk_bytes = {10, 10}});
   EXPECT_EQ(laggard.cause(), pb::Laggard::slow_disk);

@@ -36,8 +36,11 @@ function listWorkers(rounds) {
   names.sort(new Intl.Collator('en', {numeric: true}).compare);
   if (names.length <= MAX_LABELED_WORKER_COUNT) return names;
   const getDuration = (round) => round.end_seconds - round.start_seconds;
-  const longest = rounds.reduce((first, second) => (getDuration(second) > getDuration(first) ? second : first));
-  const index = longest.phases.findIndex((phase) => phase.name === 'scan');
+  const findScan = (round) => round.phases.findIndex((phase) => phase.name === 'scan');
+  const [longest] = rounds.filter((round) => findScan(round) >= 0)
+    .sort((first, second) => getDuration(second) - getDuration(first));
+  if (!longest) return names;
+  const index = findScan(longest);
   const ends = new Map(longest.timelines.map((timeline) => [timeline.worker, timeline.end_ms[index]]));
   const getEnd = (name) => ends.get(name) ?? Number.MAX_SAFE_INTEGER;
   return names.sort((first, second) => getEnd(first) - getEnd(second));
@@ -125,7 +128,8 @@ export function drawTimeline(svg, job) {
   const {rounds, before_commit_seconds: commitSeconds, limit_seconds: limitSeconds} = job.breakdown;
   const layout = new TimelineLayout(svg, job);
   svg.style.height = `${layout.bottom + BOTTOM_MARGIN}px`;
-  const getLabel = (round) => `round ${round.number}${round.outcome === 'complete' ? '' : `, ${round.outcome}`}`;
+  const getLabel = (round) =>
+    [`round ${round.number}`, round.kind, round.outcome].filter((word) => !['direct', 'complete'].includes(word)).join(', ');
   updateChildren(svg,
     ...rounds.flatMap((round) => createBand(layout, 'round', getLabel(round), round.start_seconds, round.end_seconds)),
     ...createBand(layout, 'commit', 'commit', job.elapsed_seconds - commitSeconds, job.elapsed_seconds),

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 #include <utility>
@@ -73,26 +74,42 @@ RoundRecorder::RoundRecorder(pb::RoundBreakdown header, std::vector<std::string>
       workers_(workers),
       record_size_(record_size),
       heartbeat_seconds_(heartbeat_seconds),
-      first_phase_(header_.kind() == pb::RoundBreakdown::merge ? kScan : kSample),
-      end_phase_(header_.kind() == pb::RoundBreakdown::distribution ? kMerge : kPhaseCount),
+      phase_kinds_(list_phases(header_.kind())),
+      phase_count_(static_cast<int>(phase_kinds_.size())),
       meters_(create_activity_meters(names_, workers, now.clock_seconds)),
-      members_(names_.size(), Member{.phase = first_phase_, .heartbeat_seconds = now.clock_seconds}),
-      window_phase_(first_phase_),
+      members_(names_.size(), Member{.heartbeat_seconds = now.clock_seconds}),
+      phases_(phase_count_ + 1),
       round_activities_(names_.size()),
       slow_part_check_seconds_(now.clock_seconds) {
   for (PhaseState& phase : phases_) phase.records.resize(names_.size());
-  phases_[first_phase_].has_begun = true;
-  for (WorkerPhase& record : phases_[first_phase_].records) record.start_seconds = header_.start_seconds();
+  phases_[0].has_begun = true;
+  for (WorkerPhase& record : phases_[0].records) record.start_seconds = header_.start_seconds();
 }
 
-// A member without a range reports the merge at once, although it has yet to scan.
-int RoundRecorder::find_phase(const pb::TaskReport& report, bool is_truncated) {
-  if (report.has_round_result()) return kPhaseCount;
+std::vector<RoundRecorder::Phase> RoundRecorder::list_phases(pb::RoundBreakdown::Kind kind) {
+  using enum Phase;
+  if (kind == pb::RoundBreakdown::distribution) return {kSample, kScan, kExchange};
+  if (kind == pb::RoundBreakdown::merge) return {kSample, kExchange, kMerge, kSync};
+  return {kSample, kScan, kExchange, kMerge, kSync};
+}
+
+int RoundRecorder::find_phase_index(const pb::TaskReport& report, bool is_truncated) const {
   const pb::RoundProgress& progress = report.round_progress();
-  if (progress.phase() == pb::RoundProgress::sample) return report.has_sample() ? kScan : kSample;
-  if (progress.phase() == pb::RoundProgress::exchange) return progress.is_scan_complete() ? kExchange : kScan;
-  if (!progress.is_scan_complete() && !is_truncated) return kScan;
-  return progress.phase() == pb::RoundProgress::merge ? kMerge : kSync;
+  const bool has_scanned = progress.is_scan_complete() || header_.kind() == pb::RoundBreakdown::merge;
+  Phase phase = Phase::kScan;
+  if (report.has_round_result()) {
+    phase = Phase::kEnd;
+  } else if (progress.phase() == pb::RoundProgress::sample) {
+    if (!report.has_sample()) phase = Phase::kSample;
+  } else if (progress.phase() == pb::RoundProgress::exchange) {
+    if (has_scanned) phase = Phase::kExchange;
+  } else if (has_scanned || is_truncated) {
+    // A member without a range reports the merge at once, although it has yet to scan.
+    phase = progress.phase() == pb::RoundProgress::merge ? Phase::kMerge : Phase::kSync;
+    // A holder is not done before its result.
+    phase = std::min(phase, phase_kinds_.back());
+  }
+  return static_cast<int>(std::ranges::lower_bound(phase_kinds_, phase) - phase_kinds_.begin());
 }
 
 const WorkerInfo* RoundRecorder::find_worker(std::size_t index) const {
@@ -102,16 +119,16 @@ const WorkerInfo* RoundRecorder::find_worker(std::size_t index) const {
 
 WorkerRole RoundRecorder::get_role(std::size_t index) const {
   const Member& member = members_[index];
-  if (!is_working(member)) return WorkerRole::kIdle;
-  switch (member.phase) {
-    case kSample:
+  if (!is_working(member) || (member.phase_index > 0 && !member.has_ranges)) return WorkerRole::kIdle;
+  switch (phase_kinds_[member.phase_index]) {
+    case Phase::kSample:
       return WorkerRole::kSampling;
-    case kScan:
-      return member.has_ranges ? WorkerRole::kSending : WorkerRole::kIdle;
-    case kExchange:
+    case Phase::kScan:
+      return WorkerRole::kSending;
+    case Phase::kExchange:
       return WorkerRole::kReceiving;
-    case kMerge:
-      return phases_[kMerge].records[index].received_bytes > 0 ? WorkerRole::kMerging : WorkerRole::kIdle;
+    case Phase::kMerge:
+      return phases_[member.phase_index].records[index].received_bytes > 0 ? WorkerRole::kMerging : WorkerRole::kIdle;
     default:
       return WorkerRole::kSyncing;
   }
@@ -121,7 +138,7 @@ void RoundRecorder::measure_member(std::size_t index, double min_seconds) {
   Member& member = members_[index];
   const WorkerInfo* worker = find_worker(index);
   if (worker == nullptr || member.left_seconds > 0) return;
-  WorkerPhase* record = is_working(member) ? &phases_[member.phase].records[index] : nullptr;
+  WorkerPhase* record = is_working(member) ? &phases_[member.phase_index].records[index] : nullptr;
   const double silent_seconds = worker->usage_seconds - member.heartbeat_seconds;
   member.heartbeat_seconds = std::max(member.heartbeat_seconds, worker->usage_seconds);
   if (record != nullptr && member.has_reported && silent_seconds > kSilentHeartbeatCount * heartbeat_seconds_)
@@ -130,11 +147,11 @@ void RoundRecorder::measure_member(std::size_t index, double min_seconds) {
   const std::optional<Activity> activity = meters_[index].take_interval(*worker, get_role(index), min_seconds);
   if (!activity) return;
   round_activities_[index] += *activity;
-  phases_[window_phase_].window_activity += *activity;
-  phases_[window_phase_].records[index].window_activity += *activity;
+  phases_[window_index_].window_activity += *activity;
+  phases_[window_index_].records[index].window_activity += *activity;
   if (record == nullptr) return;
   record->activity += *activity;
-  if (phases_[member.phase].has_reached(kHalfFraction)) record->late_activity += *activity;
+  if (phases_[member.phase_index].has_reached(kHalfFraction)) record->late_activity += *activity;
   const auto hung_disk = std::ranges::find_if(worker->disks, &pb::DiskStatus::is_unresponsive);
   if (hung_disk != worker->disks.end()) record->hung_disk_index = hung_disk - worker->disks.begin();
 }
@@ -146,69 +163,69 @@ void RoundRecorder::measure_members(double min_seconds) {
 void RoundRecorder::add_report(std::size_t index, const pb::TaskReport& report, bool is_truncated, JobTime now) {
   Member& member = members_[index];
   if (member.left_seconds > 0) return;
-  if (first_phase_ == kSample && !member.has_ranges && report.sample().stage() > sample_stage_) {
+  if (!member.has_ranges && report.sample().stage() > sample_stage_) {
     sample_stage_ = report.sample().stage();
     repeat_sample();
   }
   const pb::RoundProgress& progress = report.round_progress();
-  const int phase = std::min(end_phase_, find_phase(report, is_truncated));
+  const int phase_index = find_phase_index(report, is_truncated);
   const bool has_ranges = progress.phase() > pb::RoundProgress::sample || report.has_round_result();
-  if (phase > member.phase || has_ranges != member.has_ranges) measure_member(index, /*min_seconds=*/0);
+  if (phase_index > member.phase_index || has_ranges != member.has_ranges) measure_member(index, /*min_seconds=*/0);
   member.has_ranges = has_ranges;
   const bool is_time_unknown = !std::exchange(member.has_reported, true) && header_.has_resumed_seconds();
-  while (member.phase < end_phase_) {
-    PhaseState& state = phases_[member.phase];
+  while (member.phase_index < phase_count_) {
+    PhaseState& state = phases_[member.phase_index];
     state.has_begun = state.has_begun || has_ranges;
     state.records[index].scanned_bytes = static_cast<double>(progress.scanned_record_count()) * record_size_;
     state.records[index].received_bytes = static_cast<double>(progress.received_record_count()) * record_size_;
     state.records[index].has_rebuilt_input |= progress.pending_rebuild_record_count() > 0;
-    if (member.phase >= phase) break;
+    if (member.phase_index >= phase_index) break;
     end_phase(index, is_time_unknown ? kUnknownSeconds : now.elapsed_seconds);
   }
 }
 
 void RoundRecorder::end_phase(std::size_t index, double end_seconds) {
   Member& member = members_[index];
-  PhaseState& state = phases_[member.phase];
+  PhaseState& state = phases_[member.phase_index];
   // The members' late activity begins here.
   if (state.ended_count + 1 == get_quantile_count(members_.size() - state.missing_count, kHalfFraction))
     measure_members(/*min_seconds=*/0);
   state.records[index].end_seconds = end_seconds;
   ++state.ended_count;
-  if (++member.phase < end_phase_) phases_[member.phase].records[index].start_seconds = end_seconds;
+  if (++member.phase_index < phase_count_) phases_[member.phase_index].records[index].start_seconds = end_seconds;
   advance_window();
 }
 
 void RoundRecorder::advance_window() {
-  while (window_phase_ < end_phase_ && phases_[window_phase_].has_reached(kMostFraction)) {
+  while (window_index_ < phase_count_ && phases_[window_index_].has_reached(kMostFraction)) {
     measure_members(/*min_seconds=*/0);
-    ++window_phase_;
+    ++window_index_;
   }
 }
 
 // The coordinator has asked all members for more blocks, and the first of them has answered.
 void RoundRecorder::repeat_sample() {
-  PhaseState& sample = phases_[kSample];
-  PhaseState& scan = phases_[kScan];
-  sample.window_activity += std::exchange(scan.window_activity, {});
+  PhaseState& sample = phases_[0];
+  PhaseState& next = phases_[1];
+  sample.window_activity += std::exchange(next.window_activity, {});
   for (std::size_t index = 0; index < members_.size(); ++index) {
-    if (members_[index].left_seconds > 0 || members_[index].phase != kScan) continue;
-    members_[index].phase = kSample;
+    if (members_[index].left_seconds > 0 || members_[index].phase_index != 1) continue;
+    members_[index].phase_index = 0;
     sample.records[index].end_seconds.reset();
-    sample.records[index].window_activity += scan.records[index].window_activity;
-    scan.records[index] = {};
+    sample.records[index].window_activity += next.records[index].window_activity;
+    next.records[index] = {};
     --sample.ended_count;
   }
-  window_phase_ = kSample;
+  window_index_ = 0;
 }
 
 void RoundRecorder::remove_member(std::size_t index, const std::string& reason, JobTime now) {
   Member& member = members_[index];
   if (!is_working(member)) return;
   measure_member(index, /*min_seconds=*/0);
-  // It has not begun the scan before it has the ranges.
-  const int phase = member.phase == kScan && !phases_[kScan].has_begun ? kSample : member.phase;
-  pb::Laggard& departure = phases_[phase].records[index].departure.emplace();
+  // The phase after the sample begins with the ranges.
+  const int phase_index = member.phase_index == 1 && !phases_[1].has_begun ? 0 : member.phase_index;
+  pb::Laggard& departure = phases_[phase_index].records[index].departure.emplace();
   departure.set_cause(pb::Laggard::fault);
   departure.set_evidence(reason);
   const WorkerInfo* worker = find_worker(index);
@@ -221,7 +238,7 @@ void RoundRecorder::remove_member(std::size_t index, const std::string& reason, 
     departure.set_evidence(departure.evidence() + ", so it left the round");
   }
   member.left_seconds = std::max(now.elapsed_seconds, std::numeric_limits<double>::min());
-  for (int later = member.phase; later < end_phase_; ++later) ++phases_[later].missing_count;
+  for (int later = member.phase_index; later < phase_count_; ++later) ++phases_[later].missing_count;
   advance_window();
 }
 
@@ -245,15 +262,15 @@ void RoundRecorder::record_slow_parts(double seconds) {
     const auto add_evidence = [&](SlowPartEvidence& evidence) {
       evidence = {evidence.seconds + seconds * get_evidence_weight(slowness), slowness, is_uplink};
     };
-    if (is_working(members_[index])) add_evidence(phases_[members_[index].phase].records[index].slow_part);
-    add_evidence(phases_[window_phase_].records[index].window_slow_part);
+    if (is_working(members_[index])) add_evidence(phases_[members_[index].phase_index].records[index].slow_part);
+    add_evidence(phases_[window_index_].records[index].window_slow_part);
   }
 }
 
-pb::PhaseBreakdown RoundRecorder::describe_phase(int phase, double start_seconds, double now_seconds) const {
-  const PhaseState& state = phases_[phase];
+pb::PhaseBreakdown RoundRecorder::describe_phase(int phase_index, double start_seconds, double now_seconds) const {
+  const PhaseState& state = phases_[phase_index];
   pb::PhaseBreakdown description;
-  description.set_name(kBreakdownPhaseNames[phase]);
+  description.set_name(kBreakdownPhaseNames[static_cast<std::size_t>(phase_kinds_[phase_index])]);
   description.set_start_seconds(start_seconds);
   std::vector<double> ends;
   for (const WorkerPhase& record : state.records) {
@@ -279,11 +296,11 @@ pb::PhaseBreakdown RoundRecorder::describe_phase(int phase, double start_seconds
 // After the last result, the accumulators finish their parity.
 void RoundRecorder::add_closing_phase(double start_seconds, pb::RoundBreakdown& round) const {
   const pb::PhaseBreakdown& last = *round.phases().rbegin();
-  if (round.phases_size() < end_phase_ - first_phase_ || !last.has_all_seconds() ||
+  if (round.phases_size() < phase_count_ || !last.has_all_seconds() ||
       round.end_seconds() - last.all_seconds() < kMinClosingSeconds) {
     return;
   }
-  const PhaseState& state = phases_[end_phase_];
+  const PhaseState& state = phases_[phase_count_];
   pb::PhaseBreakdown& phase = *round.add_phases();
   phase.set_name("parity");
   phase.set_start_seconds(start_seconds);
@@ -303,18 +320,18 @@ pb::RoundBreakdown RoundRecorder::describe_round(JobTime now) const {
   round.set_end_seconds(now.elapsed_seconds);
   round.set_worker_count(names_.size());
   double start_seconds = std::max(round.start_seconds(), round.resumed_seconds());
-  for (int phase = first_phase_; phase < end_phase_ && phases_[phase].has_begun; ++phase) {
+  for (int phase_index = 0; phase_index < phase_count_ && phases_[phase_index].has_begun; ++phase_index) {
     const pb::PhaseBreakdown& description = *round.add_phases() =
-        describe_phase(phase, start_seconds, now.elapsed_seconds);
-    start_seconds =
-        phase < window_phase_ ? std::max(start_seconds, description.ninety_percent_seconds()) : now.elapsed_seconds;
+        describe_phase(phase_index, start_seconds, now.elapsed_seconds);
+    start_seconds = phase_index < window_index_ ? std::max(start_seconds, description.ninety_percent_seconds())
+                                                : now.elapsed_seconds;
   }
   add_closing_phase(start_seconds, round);
   for (std::size_t index = 0; index < members_.size(); ++index) {
     pb::WorkerTimeline& timeline = *round.add_timelines();
     timeline.set_worker(names_[index]);
-    for (int phase = first_phase_; phase < members_[index].phase; ++phase)
-      timeline.add_end_ms(convert_to_ms(phases_[phase].records[index].end_seconds.value()));
+    for (int phase_index = 0; phase_index < members_[index].phase_index; ++phase_index)
+      timeline.add_end_ms(convert_to_ms(phases_[phase_index].records[index].end_seconds.value()));
     if (members_[index].left_seconds > 0) timeline.set_left_ms(convert_to_ms(members_[index].left_seconds));
   }
   return round;

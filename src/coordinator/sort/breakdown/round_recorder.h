@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <string>
 #include <vector>
 
@@ -42,11 +41,11 @@ class RoundRecorder {
   const std::vector<std::string>& get_member_names() const { return names_; }
 
  private:
-  enum Phase : std::uint8_t { kSample, kScan, kExchange, kMerge, kSync, kPhaseCount };
+  enum class Phase : std::uint8_t { kSample, kScan, kExchange, kMerge, kSync, kEnd };
 
   struct Member {
-    // The first phase that it has not ended.
-    int phase = kSample;
+    // Of the first phase that it has not ended.
+    int phase_index = 0;
     bool has_ranges = false;
     bool has_reported = false;
     double left_seconds = 0;
@@ -66,9 +65,10 @@ class RoundRecorder {
     bool has_reached(double fraction) const;
   };
 
-  static int find_phase(const pb::TaskReport& report, bool is_truncated);
+  static std::vector<Phase> list_phases(pb::RoundBreakdown::Kind kind);
+  int find_phase_index(const pb::TaskReport& report, bool is_truncated) const;
   const WorkerInfo* find_worker(std::size_t index) const;
-  bool is_working(const Member& member) const { return member.phase < end_phase_ && member.left_seconds == 0; }
+  bool is_working(const Member& member) const { return member.phase_index < phase_count_ && member.left_seconds == 0; }
   WorkerRole get_role(std::size_t index) const;
   void measure_member(std::size_t index, double min_seconds);
   void measure_members(double min_seconds);
@@ -76,7 +76,7 @@ class RoundRecorder {
   void advance_window();
   void repeat_sample();
   void record_slow_parts(double seconds);
-  pb::PhaseBreakdown describe_phase(int phase, double start_seconds, double now_seconds) const;
+  pb::PhaseBreakdown describe_phase(int phase_index, double start_seconds, double now_seconds) const;
   void add_closing_phase(double start_seconds, pb::RoundBreakdown& round) const;
 
   const pb::RoundBreakdown header_;
@@ -84,15 +84,15 @@ class RoundRecorder {
   const WorkerMap& workers_;
   const std::uint32_t record_size_;
   const double heartbeat_seconds_;
-  // The round has the phases in [first_phase_, end_phase_).
-  const int first_phase_;
-  const int end_phase_;
+  // Ascending. The first is the sample.
+  const std::vector<Phase> phase_kinds_;
+  const int phase_count_;
   std::vector<ActivityMeter> meters_;
   std::vector<Member> members_;
-  // The element at end_phase_ has the window that follows the last phase.
-  std::array<PhaseState, kPhaseCount + 1> phases_;
-  // The first phase that fewer than 90% of the members have ended, or end_phase_.
-  int window_phase_;
+  // By phase index. One more element has the window that follows the last phase.
+  std::vector<PhaseState> phases_;
+  // The first phase that fewer than 90% of the members have ended, or phase_count_.
+  int window_index_ = 0;
   // By member index: the sum over all phases.
   std::vector<Activity> round_activities_;
   std::uint32_t sample_stage_ = 0;
