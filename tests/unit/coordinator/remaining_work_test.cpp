@@ -66,16 +66,11 @@ TEST_F(RemainingWorkTest, SlowDiskOfReplicatedInputCostsItsShareOfTheBandwidth) 
   EXPECT_DOUBLE_EQ(estimate_seconds(), 200 * 8 / 7.25);
 }
 
-TEST_F(RemainingWorkTest, StragglerPacesBothPassesAtItsMeasuredRate) {
-  work_.members[2].measured_seconds = {.scan = 150, .merge = 400};
-  EXPECT_DOUBLE_EQ(estimate_seconds(), 550);
-}
-
-TEST_F(RemainingWorkTest, SyncLastsAsLongAsTheWritesThatAreQueuedOnTheSlowestDisk) {
-  for (MemberWork& member : work_.members)
-    member = {.member_index = member.member_index, .disks = {2, {.queued_write_bytes = 5}}};
-  rates_[2][1].current = 0.01;
-  EXPECT_DOUBLE_EQ(estimate_seconds(), 500);
+TEST_F(RemainingWorkTest, StragglersPaceBothPassesAtTheirMeasuredRates) {
+  WorkSeconds seconds = estimate_work_seconds(work_, rates_);
+  seconds.measured = {.scan = 160, .merge = 400};
+  EXPECT_DOUBLE_EQ(seconds.get_total(0.5, 0.5), 560);
+  EXPECT_TRUE(seconds.has_laggard(1));
 }
 
 TEST_F(RemainingWorkTest, SlowLinkPacesBothPassesExceptForTheFinalOutput) {

@@ -1,7 +1,8 @@
+#include "coordinator/sort/forecast/straggler_forecast.h"
+
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "coordinator/sort/forecast/member_pace.h"
 #include "coordinator/sort/forecast/restoration_forecast.h"
 
 namespace pipesort::coordinator {
@@ -44,21 +45,28 @@ TEST_F(MemberPaceTest, EstimateOfAStalledMemberIsBounded) {
 }
 
 TEST(StragglerTimeTest, MeasuredTimeCountsOnceHalfHaveEndedThePass) {
-  std::vector<MemberWork> members(4, {.output_bytes = 1, .measured_seconds = {.merge = 100}});
-  members[0].rebuild_bytes = 1;
-  members[0].measured_seconds = {.scan = 50, .merge = 300};
-  keep_measured_times_of_stragglers(members);
-  EXPECT_EQ(members[0].measured_seconds.scan, 50);
-  EXPECT_EQ(members[0].measured_seconds.merge, 0);
+  std::vector<MemberTime> times = {{.seconds = 300}, {.seconds = 100}, {.seconds = 100}, {.has_finished = true}};
+  EXPECT_EQ(find_straggler_seconds(times), 0);
+  times[2] = {.has_finished = true};
+  EXPECT_EQ(find_straggler_seconds(times), 300);
 }
 
 TEST(StragglerTimeTest, SaturatedCpuCountsAtOnceIfItIsFarBehind) {
-  std::vector<MemberWork> members(4, {.output_bytes = 1, .measured_seconds = {.merge = 100}, .is_cpu_saturated = true});
-  members[1].measured_seconds.merge = 120;
-  members[2].measured_seconds.merge = 300;
-  keep_measured_times_of_stragglers(members);
-  EXPECT_EQ(members[1].measured_seconds.merge, 0);
-  EXPECT_EQ(members[2].measured_seconds.merge, 300);
+  std::vector<MemberTime> times(4, {.seconds = 100, .is_cpu_saturated = true});
+  times[1].seconds = 120;
+  EXPECT_EQ(find_straggler_seconds(times), 0);
+  times[1].seconds = 300;
+  EXPECT_EQ(find_straggler_seconds(times), 300);
+}
+
+TEST(StragglerTimeTest, SyncLastsAsLongAsTheQueuedWritesOfTheSlowestDiskThatHasNotStalled) {
+  WorkerInfo worker;
+  for (const double rate : {100.0, 2.0, 0.001}) {
+    worker.disks.emplace_back().set_current_bytes_per_second(rate);
+    worker.usage.add_queued_write_bytes(1000);
+  }
+  worker.disks.back().set_is_stalled(true);
+  EXPECT_EQ(estimate_sync_seconds(worker), 500);
 }
 
 // Each has one disk of 1 MB/s, and a link of 10 MB/s.

@@ -28,20 +28,17 @@ double MemberPace::estimate_seconds(double remaining_bytes) const {
   return remaining_bytes / std::max(meter_.get_rate(), kMinRateFraction * finished_bytes_ / working_seconds_);
 }
 
-void keep_measured_times_of_stragglers(std::span<MemberWork> members) {
-  for (const auto pass : {&PassSeconds::scan, &PassSeconds::merge}) {
-    const auto finished_count = std::ranges::count_if(members, [&](const MemberWork& member) {
-      return (pass == &PassSeconds::scan ? member.get_scan_bytes() : member.output_bytes) == 0;
-    });
-    if (2 * finished_count >= std::ssize(members)) continue;
-    std::vector<double> times;
-    for (const MemberWork& member : members) times.push_back(member.measured_seconds.*pass);
-    const double typical_seconds = find_median(std::move(times));
-    for (MemberWork& member : members) {
-      const bool is_behind = typical_seconds > 0 && member.measured_seconds.*pass > kSlowFactor * typical_seconds;
-      if (!is_behind || !member.is_cpu_saturated) member.measured_seconds.*pass = 0;
-    }
+double find_straggler_seconds(std::span<const MemberTime> times) {
+  const bool is_tail = 2 * std::ranges::count_if(times, &MemberTime::has_finished) >= std::ssize(times);
+  std::vector<double> all_seconds;
+  for (const MemberTime& time : times) all_seconds.push_back(time.seconds);
+  const double typical_seconds = find_median(std::move(all_seconds));
+  double seconds = 0;
+  for (const MemberTime& time : times) {
+    const bool is_far_behind = typical_seconds > 0 && time.seconds > kSlowFactor * typical_seconds;
+    if (is_tail || (is_far_behind && time.is_cpu_saturated)) seconds = std::max(seconds, time.seconds);
   }
+  return seconds;
 }
 
 }  // namespace pipesort::coordinator

@@ -3,7 +3,6 @@
 #include <optional>
 #include <span>
 
-#include "coordinator/sort/forecast/remaining_work.h"
 #include "util/slowness.h"
 
 namespace pipesort::coordinator {
@@ -35,8 +34,16 @@ class MemberPace {
   double finished_bytes_ = 0;
 };
 
-// Clears the measured_seconds that say little about the future. While most members share the links and each other's
-// disks, one that has fallen behind can catch up, unless its own CPU is the limit.
-void keep_measured_times_of_stragglers(std::span<MemberWork> members);
+// One member in one pass.
+struct MemberTime {
+  // From MemberPace.
+  double seconds = 0;
+  bool has_finished = false;
+  bool is_cpu_saturated = false;
+};
+
+// Returns the longest time that is likely to hold. While most members share the links and each other's disks, one that
+// has fallen behind can catch up, unless its own CPU is the limit.
+double find_straggler_seconds(std::span<const MemberTime> times);
 
 }  // namespace pipesort::coordinator

@@ -38,22 +38,7 @@ PassSeconds estimate_member_seconds(const MemberWork& member, std::span<const Di
   return {scan_bytes / total_rate, std::max(run_seconds, merge_bytes / total_rate)};
 }
 
-double estimate_sync_seconds(const MemberWork& member, std::span<const DiskRate> rates) {
-  double seconds = 0;
-  for (std::size_t index = 0; index < member.disks.size(); ++index) {
-    if (rates[index].current > 0)
-      seconds = std::max(seconds, member.disks[index].queued_write_bytes / rates[index].current);
-  }
-  return seconds;
-}
-
 }  // namespace
-
-double MemberWork::get_scan_bytes() const {
-  double bytes = rebuild_bytes;
-  for (const DiskWork& disk : disks) bytes += disk.first_read_bytes;
-  return bytes;
-}
 
 PassSeconds predict_mean_seconds(const RemainingWork& work, double disk_time_factor) {
   if (work.members.empty()) return {};
@@ -142,9 +127,6 @@ WorkSeconds estimate_work_seconds(const RemainingWork& work, const RoundRates& r
         estimate_member_seconds(member, rates[member.member_index], std::isfinite(work.reads_per_moved_byte));
     seconds.slowest = {std::max({seconds.slowest.scan, own.scan, member.link_seconds.scan}),
                        std::max({seconds.slowest.merge, own.merge, member.link_seconds.merge + final_seconds})};
-    seconds.measured = {std::max(seconds.measured.scan, member.measured_seconds.scan),
-                        std::max({seconds.measured.merge, member.measured_seconds.merge,
-                                  estimate_sync_seconds(member, rates[member.member_index])})};
   }
   return seconds;
 }

@@ -19,8 +19,6 @@ struct DiskWork {
   double second_read_bytes = 0;
   // Of the runs on the disk, what the merge has not read.
   double run_bytes = 0;
-  // Writes that are queued on the disk, which no other disk can take over.
-  double queued_write_bytes = 0;
 };
 
 struct MemberWork {
@@ -41,12 +39,6 @@ struct MemberWork {
   double unreceived_fraction = 0;
   // What its link needs for the rest of each pass, if it is slow.
   PassSeconds link_seconds;
-  // What it needs for the rest of each pass at its own recent rate, if it is a straggler.
-  PassSeconds measured_seconds;
-  bool is_cpu_saturated = false;
-
-  // What it has still to read or rebuild in the first pass.
-  double get_scan_bytes() const;
 };
 
 struct RemainingWork {
@@ -84,7 +76,7 @@ struct WorkSeconds {
   PassSeconds mean;
   // What the slowest disk or member needs for the work that no other can take over.
   PassSeconds slowest;
-  // The longest of MemberWork::measured_seconds, and of the queued writes.
+  // From StragglerForecast. estimate_work_seconds() leaves it zero.
   PassSeconds measured;
   // The part of each merge time that follows the last second read.
   double final_seconds = 0;

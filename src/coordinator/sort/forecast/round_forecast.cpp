@@ -8,7 +8,6 @@
 #include "io/disk/rate_estimator.h"
 #include "plan/calibration_noise.h"
 #include "record/sort_key.h"
-#include "util/concurrency/blocked_time.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -21,16 +20,6 @@ constexpr double kLinkWindowSeconds = 120;
 constexpr double kReportTimeoutFraction = 0.25;
 // From this part of the records on, the received ones show the sizes of the ranges.
 constexpr double kMinReceivedFraction = 0.1;
-// A member's own rate is a mean over this part of the round's predicted time, but over at least the shorter window,
-// because its output advances in whole stripes.
-constexpr double kMemberWindowFraction = 0.05;
-constexpr double kMinMemberWindowSeconds = 15;
-constexpr double kSaturatedCpuShare = 0.9;
-
-double get_blocked_seconds(const WorkerInfo& worker, Blocker blocker) {
-  const auto index = static_cast<int>(blocker);
-  return index < worker.usage.blocked_seconds_size() ? worker.usage.blocked_seconds(index) : 0;
-}
 
 DiskRate get_disk_rate(const WorkerInfo& worker, int disk_index, double live_rate) {
   const pb::DiskRates& calibration =
@@ -59,13 +48,13 @@ double RoundForecast::update_estimate(const plan::SortPlan& model) {
   const double elapsed_seconds = context_.get_seconds() - std::exchange(update_seconds_, context_.get_seconds());
   const RoundRates rates = update_disks(elapsed_seconds);
   update_links(elapsed_seconds);
-  update_member_paces(model.prediction.seconds());
   const int lost_count = progress_.round().lost_member_indexes_size();
   if (work_ && work_->members.size() + lost_count != members_.get_count()) {
     snapshot_.reset();
   }
   RemainingWork& work = work_.emplace(describe_work(model));
-  const WorkSeconds seconds = estimate_work_seconds(work, rates);
+  WorkSeconds seconds = estimate_work_seconds(work, rates);
+  seconds.measured = stragglers_.update_estimate(work.members, model.output_factor, model.prediction.seconds());
 
   if (!pace_ || (!is_merging_ && members_.get_phase() >= pb::RoundProgress::merge)) {
     is_merging_ = members_.get_phase() >= pb::RoundProgress::merge;
@@ -176,29 +165,6 @@ void RoundForecast::update_links(double elapsed_seconds) {
   }
 }
 
-void RoundForecast::update_member_paces(double predicted_seconds) {
-  const MemberPace initial_pace(std::max(kMinMemberWindowSeconds, kMemberWindowFraction * predicted_seconds));
-  member_paces_.resize(members_.get_count(), {initial_pace, initial_pace});
-  for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
-    if (!members_.is_active(index)) continue;
-    const WorkerInfo& worker = get_worker(index);
-    const pb::RoundProgress& progress = members_.get_progress(index);
-    if (!progress.is_scan_complete()) {
-      member_paces_[index].scan.add_counters({worker.usage_seconds, get_bytes(progress.scanned_record_count()),
-                                              get_blocked_seconds(worker, Blocker::kGrants)});
-    } else if (progress.phase() == pb::RoundProgress::merge) {
-      member_paces_[index].merge.add_counters({worker.usage_seconds, get_bytes(progress.output_record_count()),
-                                               get_blocked_seconds(worker, Blocker::kInput)});
-    }
-  }
-}
-
-PassSeconds RoundForecast::estimate_measured_seconds(const MemberWork& member, double output_factor) const {
-  const MemberPaces& paces = member_paces_[member.member_index];
-  return {paces.scan.estimate_seconds(member.get_scan_bytes()),
-          paces.merge.estimate_seconds(member.output_bytes / output_factor)};
-}
-
 // Reads do not show how much a member has sent, because some chunks withhold much more than others.
 PassSeconds RoundForecast::estimate_link_seconds(const MemberWork& member, double range_bytes,
                                                  const plan::SortPlan& model) const {
@@ -257,13 +223,9 @@ RemainingWork RoundForecast::describe_work(const plan::SortPlan& model) const {
     const double spill_bytes = mean_spill_bytes > 0 ? mean_spill_bytes + range_bytes - mean_range_bytes : 0;
     work.members.push_back(describe_member(index, range_bytes, spill_bytes, model.output_factor));
     work.members.back().link_seconds = estimate_link_seconds(work.members.back(), range_bytes, model);
-    work.members.back().measured_seconds = estimate_measured_seconds(work.members.back(), model.output_factor);
-    work.members.back().is_cpu_saturated =
-        get_worker(index).load.get_means(WorkerLoad::kCpu).busy_fraction >= kSaturatedCpuShare;
     work.members.back().unreceived_fraction =
         std::max(0.0, range_bytes - get_bytes(members_.get_progress(index).received_record_count())) / mean_range_bytes;
   }
-  keep_measured_times_of_stragglers(work.members);
   return work;
 }
 
@@ -298,9 +260,6 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
   for (const DiskHistory& disk : disks) {
     member.disks.push_back({.run_bytes = run_bytes * (disk.spilled_bytes + 1) / total_weight});
   }
-  const auto& queued_bytes = get_worker(index).usage.queued_write_bytes();
-  for (int disk_index = 0; disk_index < std::min<int>(queued_bytes.size(), std::ssize(disks)); ++disk_index)
-    member.disks[disk_index].queued_write_bytes = static_cast<double>(queued_bytes[disk_index]);
   const double reread_fraction = progress.scheduled_reread_fraction();
   for (int disk_index = 0; disk_index < std::min<int>(progress.backlogs_size(), std::ssize(disks)); ++disk_index) {
     DiskWork& disk = member.disks[disk_index];

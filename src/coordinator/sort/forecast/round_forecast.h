@@ -3,9 +3,9 @@
 #include <optional>
 #include <vector>
 
-#include "coordinator/sort/forecast/member_pace.h"
 #include "coordinator/sort/forecast/pace_estimator.h"
 #include "coordinator/sort/forecast/remaining_work.h"
+#include "coordinator/sort/forecast/straggler_forecast.h"
 #include "coordinator/sort/round_members.h"
 #include "plan/cost_model.h"
 #include "util/slowness.h"
@@ -28,6 +28,7 @@ class RoundForecast {
         parameters_(parameters),
         progress_(progress),
         members_(members),
+        stragglers_(context.get_workers(), members, parameters.shape.record_size),
         later_time_factor_(time_factor) {}
 
   // Returns the remaining seconds. `model` is for the whole round. Takes time proportional to the number of disks.
@@ -55,11 +56,6 @@ class RoundForecast {
     std::optional<RateMeter> slow_rate;
   };
 
-  struct MemberPaces {
-    MemberPace scan;
-    MemberPace merge;
-  };
-
   // The state of the active members, as they have reported it.
   struct Snapshot {
     RemainingWork work;
@@ -76,8 +72,6 @@ class RoundForecast {
   double get_bytes(std::uint64_t record_count) const;
   RoundRates update_disks(double elapsed_seconds);
   void update_links(double elapsed_seconds);
-  void update_member_paces(double predicted_seconds);
-  PassSeconds estimate_measured_seconds(const MemberWork& member, double output_factor) const;
   // Returns zeros unless the link of `member` is slow. Its range has `range_bytes`.
   PassSeconds estimate_link_seconds(const MemberWork& member, double range_bytes, const plan::SortPlan& model) const;
   RemainingWork describe_work(const plan::SortPlan& model) const;
@@ -95,7 +89,7 @@ class RoundForecast {
   std::vector<std::vector<DiskHistory>> disks_;
   // By member index.
   std::vector<LinkHistory> links_;
-  std::vector<MemberPaces> member_paces_;
+  StragglerForecast stragglers_;
   // Of the current pass.
   std::optional<PaceEstimator> pace_;
   bool is_merging_ = false;

@@ -34,6 +34,8 @@ void SortForecast::start_round(const RoundMembers& members, std::optional<plan::
   if (compression_ratio_ > 1) model.reset();
   round_.emplace(Round{members, RoundForecast(context_, parameters_, progress_, members, time_factor_),
                        context_.get_seconds(), std::move(model)});
+  if (progress_.round().kind() != pb::direct_round)
+    round_->grouped_forecast.emplace(context_, parameters_, progress_.round(), members);
   next_round_key_.reset();
 }
 
@@ -58,6 +60,7 @@ void SortForecast::update_estimate(const PreCommit* pre_commit) {
 
 // The estimate is zero until a new leader has heard from the workers, and the minimum once it has run out.
 bool SortForecast::is_lower_bound() const {
+  if (round_ && round_->grouped_forecast && progress_.round().is_truncated()) return true;
   return lacks_input_ || remaining_seconds_ == 0 || (!round_ && remaining_seconds_ == kMinRemainingSeconds);
 }
 
@@ -106,6 +109,7 @@ const plan::SortPlan& SortForecast::update_round_model(Round& round) {
 }
 
 double SortForecast::estimate_round_seconds(Round& round) {
+  if (round.grouped_forecast) return round.grouped_forecast->update_estimate();
   // The members of a truncated round have only their current step left.
   if (progress_.round().is_truncated() && round.members.count_unsealed_members() > 0) return 0;
   const plan::SortPlan& model = update_round_model(round);
@@ -125,7 +129,7 @@ double SortForecast::count_finished_records_after_round() const {
     if (!parameters_.shape.has_output_parity && is_range_unreachable(finished, context_.get_workers())) continue;
     finished_count += static_cast<double>(finished.partition().tally().record_count());
   }
-  if (!round_) return finished_count;
+  if (!round_ || progress_.round().kind() == pb::distribution_round) return finished_count;
   const pb::RoundPlan& plan = progress_.round();
   const std::vector<std::uint32_t> receiver_indexes = list_receiver_indexes(plan);
   const int range_count = std::max(1, plan.members_size() - plan.scan_only_member_indexes_size());
@@ -199,7 +203,7 @@ void SortForecast::update_next_round() {
   restoration_seconds_ = predict_restoration_seconds(finished_count);
   lacks_input_ = needs_round && find_unmet_precondition(parameters_, context_.get_workers());
   next_round_seconds_ = 0;
-  if (!needs_round) return;
+  if (!needs_round || (round_ && round_->grouped_forecast)) return;
   const std::vector<const WorkerInfo*> receivers =
       list_sort_candidates(parameters_, context_.get_workers(), context_.get_space_ledger(), context_.get_job_id());
   next_round_seconds_ = plan_round(receivers, finished_count, parameters_.shape.exchange_route).prediction.seconds();

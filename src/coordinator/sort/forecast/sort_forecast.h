@@ -7,6 +7,7 @@
 
 #include "coordinator/core/resumable_job_context.h"
 #include "coordinator/protection/pre_commit.h"
+#include "coordinator/sort/forecast/grouped_round_forecast.h"
 #include "coordinator/sort/forecast/restoration_forecast.h"
 #include "coordinator/sort/forecast/round_forecast.h"
 
@@ -38,6 +39,8 @@ class SortForecast {
     RoundForecast forecast;
     double start_seconds = 0;
     std::optional<plan::SortPlan> model;
+    // In a round of merge groups. It replaces `forecast`, `model` and the estimate of the next round.
+    std::optional<GroupedRoundForecast> grouped_forecast;
   };
 
   // Returns the plan at the measured compression ratio. It is empty if `receivers` cannot run the round.
