@@ -116,6 +116,22 @@ class CauseFinder {
            blame_cpu(activity, laggard) || blame_link(activity, laggard);
   }
 
+  // Returns those that have also been busy.
+  std::vector<std::size_t> list_slow_disks(const Activity& activity) const {
+    std::vector<std::size_t> indexes;
+    for (std::size_t index = 0; index < activity.disks.size(); ++index) {
+      const DiskActivity& disk = activity.disks[index];
+      // A worker waits for a slow disk although it leaves it idle at times, to read its chunks from other sources.
+      const double needed_seconds = disk.busy_seconds + activity.wait_seconds[kWaitForDisks];
+      if (activity.get_share(disk.busy_seconds) < kMinMeasuredShare ||
+          activity.get_share(needed_seconds) < kBusyFraction || !is_slow(get_disk_rate(disk), disk_rate_)) {
+        continue;
+      }
+      indexes.push_back(index);
+    }
+    return indexes;
+  }
+
  private:
   static std::string describe_load(const Activity& activity) {
     return fmt::format("its disks were {:.0f}% busy, its link {:.0f}% and its CPU {:.0f}%",
@@ -137,19 +153,9 @@ class CauseFinder {
   }
 
   bool blame_disks(const Activity& activity, pb::Laggard& laggard) const {
-    std::vector<std::size_t> indexes;
+    const std::vector<std::size_t> indexes = list_slow_disks(activity);
     double max_rate = 0;
-    for (std::size_t index = 0; index < activity.disks.size(); ++index) {
-      const DiskActivity& disk = activity.disks[index];
-      // A worker waits for a slow disk although it leaves it idle at times, to read its chunks from other sources.
-      const double needed_seconds = disk.busy_seconds + activity.wait_seconds[kWaitForDisks];
-      if (activity.get_share(disk.busy_seconds) < kMinMeasuredShare ||
-          activity.get_share(needed_seconds) < kBusyFraction || !is_slow(get_disk_rate(disk), disk_rate_)) {
-        continue;
-      }
-      indexes.push_back(index);
-      max_rate = std::max(max_rate, get_disk_rate(disk));
-    }
+    for (const std::size_t index : indexes) max_rate = std::max(max_rate, get_disk_rate(activity.disks[index]));
     return !indexes.empty() &&
            set_cause(pb::Laggard::slow_disk,
                      fmt::format("disk{} {} moved {}, the median disk {}", indexes.size() > 1 ? "s" : "",
@@ -274,7 +280,7 @@ void find_laggards(std::span<const std::string> workers, std::span<const WorkerP
     }
     const auto get_suspicion = [&](std::size_t index) {
       const WorkerPhase& record = records[index];
-      return get_peak_share(record.window_activity) +
+      return get_peak_share(record.window_activity) + (finder.list_slow_disks(record.window_activity).empty() ? 0 : 1) +
              2 * record.window_activity.get_share(record.window_slow_part.seconds + record.silent_seconds);
     };
     std::ranges::stable_sort(suspects, std::greater(), get_suspicion);
