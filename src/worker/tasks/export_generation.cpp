@@ -158,9 +158,7 @@ void GenerationDirectory::remove_generation(bool restores_previous) const {
   // It is read before the links, because a worker that shares the root may be restoring it.
   const std::optional<fs::path> previous_target = io::get_file_system().readlink(previous_path_);
   const bool restores_link = restores_previous && previous_target && io::is_present(parent_path / *previous_target);
-  for (const std::string& name : io::list_names(parent_path)) {
-    const fs::path link_path = parent_path / name;
-    if (read_generation_link(link_path) != path_) continue;
+  for (const fs::path& link_path : find_links()) {
     if (!restores_link || link_path != link_path_) {
       rename_if_present(link_path, removed_path);
       continue;
@@ -180,6 +178,18 @@ void GenerationDirectory::remove_generation(bool restores_previous) const {
   for (const std::string& name : io::list_names(container_path_)) io::remove_file(container_path_ / name);
   if (io::get_file_system().rmdir(container_path_) != 0 && errno != ENOENT) io::throw_errno("delete", container_path_);
   io::sync_directory(parent_path);
+}
+
+std::vector<fs::path> GenerationDirectory::find_links() const {
+  if (read_generation_link(link_path_) == path_) return {link_path_};
+  // A user may have renamed it.
+  std::vector<fs::path> link_paths;
+  for (const std::string& name : io::list_names(link_path_.parent_path())) {
+    const fs::path link_path = link_path_.parent_path() / name;
+    if (!storage::parse_container_name(name) && read_generation_link(link_path) == path_)
+      link_paths.push_back(link_path);
+  }
+  return link_paths;
 }
 
 void GenerationDirectory::discard_directory(const fs::path& directory) const {

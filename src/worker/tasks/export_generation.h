@@ -42,15 +42,16 @@ class GenerationDirectory {
   void commit() const;
   // Restores what publish() has replaced, and deletes the generation.
   void roll_back() const { remove_generation(/*restores_previous=*/true); }
-  // Deletes the generation, and the links beside its container that lead to it.
+  // Deletes the generation, and its link, also if that has another name.
   void remove() const { remove_generation(/*restores_previous=*/false); }
 
  private:
   void require_random_writes() const;
   void remove_generation(bool restores_previous) const;
+  std::vector<std::filesystem::path> find_links() const;
   // These take an entry of the container, and ignore one that is no directory.
   void discard_directory(const std::filesystem::path& directory) const;
-  // Returns its new path.
+  // It returns the new path.
   std::filesystem::path move_out_directory(const std::filesystem::path& directory) const;
 
   const std::filesystem::path path_;
