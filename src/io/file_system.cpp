@@ -74,10 +74,6 @@ int FileSystem::rename(const Path& old_path, const Path& new_path) {
   });
 }
 
-int FileSystem::rename_exclusively(const Path& old_path, const Path& new_path) {
-  return ::renameat2(AT_FDCWD, old_path.c_str(), AT_FDCWD, new_path.c_str(), RENAME_NOREPLACE);
-}
-
 int FileSystem::fchmod(int descriptor, mode_t mode) { return ::fchmod(descriptor, mode); }
 
 int FileSystem::fchown(int descriptor, uid_t user_id, gid_t group_id) {

@@ -46,8 +46,6 @@ class FileSystem {
   virtual int rmdir(const Path& path);
   virtual int unlink(const Path& path);
   virtual int rename(const Path& old_path, const Path& new_path);
-  // Fails with EEXIST if `new_path` exists.
-  virtual int rename_exclusively(const Path& old_path, const Path& new_path);
   // Gives the open file `descriptor` the name `path`.
   virtual int link(int descriptor, const Path& path);
   virtual int symlink(const Path& target, const Path& path);

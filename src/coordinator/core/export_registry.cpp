@@ -38,7 +38,7 @@ ExportRegistry::ExportRegistry(TermState& term, const Membership& membership, ca
     if (generation.id() == 0) generation.set_id(generation.attempt());
     generations_[generation.id()] = generation;
   }
-  if (const auto entry = entries.find(kExportLedgerKey); entry != entries.end()) {
+  if (const auto entry = entries.find(kExportJobsKey); entry != entries.end()) {
     const auto jobs = parse_catalog_entry<pb::ExportJobs>(*entry);
     last_attempt_ = jobs.last_attempt();
     begun_job_ids_ = {jobs.begun_job_ids().begin(), jobs.begun_job_ids().end()};
@@ -241,7 +241,7 @@ void ExportRegistry::stage_jobs() {
   pb::ExportJobs jobs;
   jobs.set_last_attempt(last_attempt_);
   jobs.mutable_begun_job_ids()->Assign(begun_job_ids_.begin(), begun_job_ids_.end());
-  term_.catalog.put(kExportLedgerKey, jobs);
+  term_.catalog.put(kExportJobsKey, jobs);
 }
 
 }  // namespace pipesort::coordinator

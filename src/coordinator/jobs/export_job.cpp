@@ -151,14 +151,10 @@ class ExportJob final : public Job {
     }
   }
 
-  const std::string& get_owner() const {
-    return record_.status().owner().empty() ? record_.status().submitted_by() : record_.status().owner();
-  }
-
   bool is_own_export(const SelectedExport& selected) const {
     const std::string& job_id = context_.get_requested_job_id();
     if (!selected.generation.job_id().empty()) {
-      return selected.generation.job_id() == job_id && selected.generation.client() == get_owner();
+      return selected.generation.job_id() == job_id && selected.generation.client() == record_.status().owner();
     }
     // A marker names no client, and another one may have used the same ID.
     return std::ranges::any_of(selected.directories, [&](const auto& entry) {
@@ -172,7 +168,7 @@ class ExportJob final : public Job {
   bool should_replace(const SelectedExport& selected, const std::set<std::string>& inspected_workers) const {
     if (!is_live_generation(selected.generation)) return false;
     if (request_.replace() || (record_.status().request().retry_failed() && is_own_export(selected))) return true;
-    if (std::ranges::any_of(selected.directories, [](const auto& entry) { return entry.second->is_published(); }) ||
+    if (selected.is_visible() ||
         (!selected.is_plain() && !list_unavailable_holders(selected.generation, inspected_workers).empty())) {
       throw RefusedError("export directory {} already holds a completed export; --replace replaces it",
                          request_.directory());
@@ -182,36 +178,39 @@ class ExportJob final : public Job {
     return selected.is_plain() || (selected.directories.empty() && !selected.generation.holders().empty());
   }
 
-  // Returns whether an earlier attempt of the job has exported the same records, and consumers see all of them.
-  bool try_keep_export() {
-    if (request_.replace() || replaced_exports_.size() != 1) return false;
-    const SelectedExport& selected = replaced_exports_.front();
-    if (selected.generation.dataset_id() != dataset_->header().dataset_id()) return false;
-    // Several workers may see the same file.
-    std::map<std::string, std::uint64_t> file_sizes;
-    for (const auto& [worker, found] : selected.directories) {
-      if (!found->is_published() || !found->is_unmodified()) return false;
-      for (const pb::ImportedFile& file : found->files()) file_sizes[file.path()] = file.size();
-    }
-    std::uint64_t byte_count = 0;
-    for (const auto& entry : file_sizes) byte_count += entry.second;
-    if (selected.directories.empty()) return false;
-    const pb::ExportMarker& marker = selected.directories.begin()->second->marker();
-    if (file_sizes.size() != marker.file_count() || byte_count != marker.record_count() * marker.record_size())
+  // The record of a plain export, or of one that the catalog has adopted, names no dataset.
+  bool has_current_dataset(const SelectedExport& selected) const {
+    const std::uint64_t dataset_id = dataset_->header().dataset_id();
+    if (selected.generation.dataset_id() != 0) return selected.generation.dataset_id() == dataset_id;
+    const pb::JobRecord* succeeded = cluster_.history.find_record(record_.succeeded_attempt_id());
+    return record_.may_keep_result() && succeeded != nullptr &&
+           succeeded->input_dataset_ids().at(request_.name()) == dataset_id;
+  }
+
+  // Ends the job if an earlier attempt has exported the same records, and consumers see all of those and no others.
+  bool try_keep_export(const std::vector<SelectedExport>& exports) {
+    if (!record_.may_keep_result() && (request_.replace() || !record_.status().request().retry_failed())) return false;
+    const auto visible = std::ranges::find_if(exports, &SelectedExport::is_visible);
+    const bool is_current = std::ranges::count_if(exports, &SelectedExport::is_visible) == 1 &&
+                            is_own_export(*visible) && has_current_dataset(*visible);
+    const pb::ExportMarker* const marker = is_current ? visible->find_intact_marker() : nullptr;
+    if (marker == nullptr) {
+      if (record_.may_keep_result())
+        context_.record_outdated_result("its exported records are missing, modified or not those of its input");
       return false;
-    *task_.mutable_marker() = marker;
-    context_.add_event("export_unchanged", "the export of an earlier attempt is complete and current");
-    context_.succeed();
+    }
+    *task_.mutable_marker() = *marker;
+    context_.keep_result();
     return true;
   }
 
   void prepare_directories(const TaskOutcomes& outcomes) {
     inspections_ = outcomes;
     replaced_exports_ = select_exports(context_, registry_, task_, inspections_);
+    if (try_keep_export(replaced_exports_)) return;
     const std::set<std::string> inspected_workers = list_completed_workers(inspections_);
     std::erase_if(replaced_exports_,
                   [&](const SelectedExport& selected) { return !should_replace(selected, inspected_workers); });
-    if (try_keep_export()) return;
     refuse_pinned_exports(context_, replaced_exports_);
     reserve_space(inspections_);
     commit_attempt();
@@ -223,7 +222,7 @@ class ExportJob final : public Job {
     generation_.set_id(context_.generate_id());
     generation_.set_directory(request_.directory());
     generation_.set_job_id(context_.get_requested_job_id());
-    generation_.set_client(get_owner());
+    generation_.set_client(record_.status().owner());
     generation_.set_dataset_id(dataset_->header().dataset_id());
     std::set<std::string> stored_paths;
     for (const auto& [worker, outcome] : inspections_) {

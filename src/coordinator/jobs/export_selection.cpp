@@ -63,6 +63,29 @@ const pb::Replica* find_replica_in_generations(const pb::Manifest& manifest, con
 
 }  // namespace
 
+bool SelectedExport::is_visible() const {
+  return is_live_generation(generation) &&
+         std::ranges::any_of(directories, [](const auto& entry) { return entry.second->is_published(); });
+}
+
+const pb::ExportMarker* SelectedExport::find_intact_marker() const {
+  const pb::ExportMarker* marker = nullptr;
+  // Several workers may see the same file.
+  std::map<std::string, std::uint64_t> file_sizes;
+  for (const auto& [worker, found] : directories) {
+    // A root that has missed a step has an empty directory without a link.
+    if (!found->is_published()) continue;
+    if (!found->is_unmodified()) return nullptr;
+    marker = &found->marker();
+    for (const pb::ImportedFile& file : found->files()) file_sizes[file.path()] = file.size();
+  }
+  std::uint64_t byte_count = 0;
+  for (const auto& entry : file_sizes) byte_count += entry.second;
+  const bool is_complete = marker != nullptr && file_sizes.size() == marker->file_count() &&
+                           byte_count == marker->record_count() * marker->record_size();
+  return is_complete ? marker : nullptr;
+}
+
 pb::ExportTask make_export_inspection(const JobHistory& history, const pb::JobRecord& record) {
   const pb::JobRequest& request = record.status().request();
   pb::ExportTask task;

@@ -20,6 +20,10 @@ struct SelectedExport {
   std::set<std::string> names;
 
   bool is_plain() const { return generation.paths().empty(); }
+  // Whether consumers see any of its directories.
+  bool is_visible() const;
+  // Returns its marker if consumers see all of its files, unmodified, and otherwise null.
+  const pb::ExportMarker* find_intact_marker() const;
 };
 
 // Returns the step inspect of the job with `record`, without cleanups.

@@ -101,12 +101,11 @@ void refuse_partial_exports(const std::vector<std::string>& globs, const TaskOut
 }  // namespace
 
 std::optional<FileOfExport> find_file_of_exports(const TaskOutcomes& outcomes,
-                                                 const std::set<std::uint64_t>& export_ids,
-                                                 const std::set<std::uint64_t>& /*removed_part_ids*/) {
+                                                 const std::set<std::uint64_t>& export_ids) {
   for (const auto& [worker, outcome] : outcomes) {
     for (const pb::ListedFile& listed : outcome.report.dataset_result().listed_files()) {
       const std::uint64_t export_id = storage::find_generation_id(listed.file().path()).value_or(0);
-      if (export_ids.contains(export_id)) return FileOfExport{export_id, 0, describe_listed_file(worker, listed)};
+      if (export_ids.contains(export_id)) return FileOfExport{export_id, describe_listed_file(worker, listed)};
     }
   }
   return std::nullopt;

@@ -11,15 +11,13 @@ namespace pipesort::coordinator {
 
 struct FileOfExport {
   std::uint64_t export_id = 0;
-  std::uint64_t part_id = 0;
   // Its worker and path.
   std::string description;
 };
 
 // Returns a listed file that lies in one of the generations `export_ids`.
 std::optional<FileOfExport> find_file_of_exports(const TaskOutcomes& outcomes,
-                                                 const std::set<std::uint64_t>& export_ids,
-                                                 const std::set<std::uint64_t>& removed_part_ids = {});
+                                                 const std::set<std::uint64_t>& export_ids);
 
 // Throws InvalidInputError if a pattern matches different exports under one directory name, or only a part of an export
 // although the request selects no part.

@@ -14,7 +14,6 @@ constexpr double kListingIntervalSeconds = 2;
 }  // namespace
 
 void DrainMonitor::handle_tick() {
-  cluster_.export_collector.handle_tick();
   const WorkerMap& workers = cluster_.membership.get_workers();
   std::erase_if(earlier_job_ids_, [&](const auto& entry) {
     return !workers.contains(entry.first) || !workers.at(entry.first).is_draining;

@@ -13,7 +13,7 @@ namespace pipesort::coordinator {
 
 // Keys and key prefixes. proto/catalog.proto describes the values.
 inline constexpr const char* kCatalogHeaderKey = "header";
-inline constexpr const char* kExportLedgerKey = "exports";
+inline constexpr const char* kExportJobsKey = "exports";
 inline constexpr std::string_view kExportPrefix = "export/";
 inline constexpr std::string_view kWorkerPrefix = "worker/";
 inline constexpr std::string_view kRemovedWorkerPrefix = "removed_worker/";

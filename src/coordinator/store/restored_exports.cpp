@@ -23,7 +23,7 @@ void renew_export_records(catalog::CatalogEntries& entries, std::int64_t min_out
       generation.set_state(pb::ExportGeneration::published);
     }
   });
-  if (const auto entry = entries.find(kExportLedgerKey); entry != entries.end()) {
+  if (const auto entry = entries.find(kExportJobsKey); entry != entries.end()) {
     pb::ExportJobs jobs;
     jobs.set_last_attempt(parse_catalog_entry<pb::ExportJobs>(*entry).last_attempt());
     entry->second = jobs.SerializeAsString();

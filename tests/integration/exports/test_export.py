@@ -86,3 +86,12 @@ def test_directory_inside_a_generation_is_rejected(cluster, directory):
 def test_export_root_itself_is_refused(cluster):
     cluster.run("generate", "data", "--records", 1000)
     assert "name a directory below it" in cluster.run("export", "data", ".", expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_put_reads_the_parent_of_an_export_once(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1)
+    data = make_records(1000)
+    cluster.put_bytes("data", data)
+    cluster.run("export", "data", "2027/night")
+    cluster.run("put", "again", *list_export_directories(cluster, "2027"))
+    assert_same_records(cluster.get_bytes("again"), data)

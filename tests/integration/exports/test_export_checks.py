@@ -81,8 +81,9 @@ def test_unexport_that_cannot_inspect_any_root_removes_nothing(start_cluster):
 
 
 @pytest.mark.parametrize("damage", [None, "overwrite", "truncation", "deletion", "unlinked_directory"])
-def test_retry_writes_the_export_again_only_if_it_is_damaged(cluster, damage):
-    command = ["export", "data", "night", "--job-id", "night", "--retry-failed"]
+@pytest.mark.parametrize("options", [[], ["--replace"]])
+def test_retry_writes_the_export_again_only_if_it_is_damaged(cluster, damage, options):
+    command = ["export", "data", "night", *options, "--job-id", "night"]
     cluster.run(*command)
     directories = list_export_directories(cluster)
     path = list_exported_files(directories)[0]
@@ -96,7 +97,8 @@ def test_retry_writes_the_export_again_only_if_it_is_damaged(cluster, damage):
         os.utime(path, (0, 0))
     elif damage:
         (path if damage == "deletion" else path.parent).unlink()
-    cluster.run(*command)
+    cluster.run(*command, expected_exit_code=EXIT_REFUSED if damage else 0)
+    assert cluster.run_json(*command, "--retry-failed")["is_unchanged"] == (damage is None)
     assert (path.parent.resolve() == generation) == (damage is None)
     assert_same_records(read_export(directories), RECORDS)
 

@@ -82,6 +82,13 @@ def test_plain_exports_are_removed(cluster, restores_backup):
     cluster.run("nodes", "remove", "worker-2")
 
 
+@pytest.mark.parametrize("command", [NIGHTLY_EXPORT, NIGHTLY_EXPORT[:-1]])
+def test_repeated_job_keeps_its_plain_export(cluster, command):
+    expected_files = snapshot_files(list_export_directories(cluster))
+    assert cluster.run_json(*command)["is_unchanged"]
+    assert snapshot_files(list_export_directories(cluster)) == expected_files
+
+
 def test_down_worker_keeps_its_part_of_a_plain_export_until_the_next_command(cluster):
     cluster.put_bytes("new", NEW_RECORDS)
     cluster.kill_workers_and_wait(2)
