@@ -5,7 +5,7 @@
 namespace pipesort::record {
 
 // Fills `record` with 100-byte rows that resemble card transactions; the last row is truncated to fit. Transposed by
-// byte, they compress about 2:1 with LZ4. docs/test-data.md lists the fields.
+// byte, they compress about 2:1. docs/test-data.md lists the fields.
 void write_payment_record(MutableBytes record, RecordRandom& random);
 
 // Which transactions have random bytes in place of their last fields. kSome are those of a quarter of the keys, and

@@ -16,8 +16,6 @@
 namespace pipesort::storage {
 namespace {
 
-// One frame in this many chooses the encoding for those that follow, which costs as much as two more.
-constexpr std::size_t kFramesPerProbe = 64;
 constexpr Seconds kHelperIdleTimeout{1};
 
 std::uint32_t append_crc(std::uint32_t crc, std::uint32_t next_crc, std::size_t next_size) {
@@ -160,10 +158,11 @@ Bytes FileCompressor::encode_frames(MutableBytes records) {
     const auto get_frame = [&](std::size_t index) {
       return records.subspan(index * frame_size, std::min(frame_size, records.size() - index * frame_size));
     };
-    const std::size_t rank = (offsets_.size() - 1) % kFramesPerProbe;
+    const std::size_t rank = (offsets_.size() - 1) % record::kFramesPerEncodingChoice;
     if (rank == 0)
       encoding_ = record::FrameCodec::get_thread_instance().choose_encoding(get_frame(0), options_.record_size);
-    std::vector<EncodedFrame> frames(std::min(kFramesPerProbe - rank, divide_rounding_up(records.size(), frame_size)));
+    std::vector<EncodedFrame> frames(
+        std::min(record::kFramesPerEncodingChoice - rank, divide_rounding_up(records.size(), frame_size)));
     const auto encode_frame = [&](std::size_t index) { frames[index] = encode_in_place(get_frame(index)); };
     if (options_.threads != nullptr) {
       options_.threads->run_all(frames.size(), encode_frame);

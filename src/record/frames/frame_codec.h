@@ -24,6 +24,9 @@ enum class FrameEncoding : std::uint8_t {
   kColumns = 2,
 };
 
+// FrameCodec::choose_encoding() costs as much as two or three frames, so its result serves for this many.
+inline constexpr std::size_t kFramesPerEncodingChoice = 64;
+
 // Encodes and decodes frames, in memory that is proportional to their records. Not thread-safe.
 class FrameCodec {
  public:

@@ -1,21 +1,22 @@
 #pragma once
 
-#include <vector>
+#include <cstddef>
 
+#include "record/frames/frame_codec.h"
 #include "util/buffer.h"
 
 namespace pipesort::sort {
 
-// Compresses tagged records with LZ4. Short records are byte-transposed first, which makes the values of a field, and
-// the shared prefixes of sorted keys, adjacent. Not thread-safe.
+// Compresses the tagged records of a block as one frame. Not thread-safe.
 class BlockCodec {
  public:
-  explicit BlockCodec(std::size_t tagged_size);
+  explicit BlockCodec(std::size_t tagged_size) : tagged_size_(tagged_size) {}
 
-  // Returns the compressed form of `records`, which is valid until the next call and may be larger than they are.
+  // Returns the compressed form of `records`, which is valid until the next call, or else `records` itself.
   Bytes compress(Bytes records);
 
-  // Prepares copy_records() for the `record_count` records in `compressed`. Throws CorruptionError.
+  // Prepares copy_records() for the `record_count` records in `compressed`, which only has to stay valid if it is as
+  // large as they are. Throws CorruptionError.
   void decompress(Bytes compressed, std::size_t record_count);
 
   // Fills `destination` with decompressed records, starting with the one at `first_index`.
@@ -23,9 +24,10 @@ class BlockCodec {
 
  private:
   const std::size_t tagged_size_;
-  const bool is_transposed_;
-  std::vector<std::byte> uncompressed_;
-  std::vector<std::byte> compressed_;
+  record::FrameCodec codec_;
+  record::FrameEncoding encoding_ = record::FrameEncoding::kColumns;
+  std::size_t block_count_ = 0;
+  Bytes decompressed_;
 };
 
 }  // namespace pipesort::sort

@@ -1,10 +1,10 @@
 #include <gtest/gtest.h>
-#include <lz4.h>
 
 #include <algorithm>
 #include <array>
 
 #include "record/generator.h"
+#include "sort/runs/block_codec.h"
 
 namespace pipesort::sort {
 namespace {
@@ -13,16 +13,11 @@ namespace {
 TEST(PaymentsDistributionTest, SortedAndTransposedRecordsCompressAboutTwofold) {
   constexpr std::size_t kRecordSize = 100;
   std::vector<std::array<char, kRecordSize>> records(2000);
-  record::RecordGenerator({.distribution = "payments"}).generate(0, std::as_writable_bytes(std::span(records)));
+  const MutableBytes bytes = std::as_writable_bytes(std::span(records));
+  record::RecordGenerator({.distribution = "payments"}).generate(0, bytes);
   std::ranges::sort(records);
-  std::string columns;
-  for (std::size_t offset = 0; offset < kRecordSize; ++offset) {
-    for (const auto& record : records) columns.push_back(record[offset]);
-  }
-  std::string compressed(LZ4_compressBound(columns.size()), '\0');
-  const int compressed_size =
-      LZ4_compress_default(columns.data(), compressed.data(), columns.size(), compressed.size());
-  EXPECT_NEAR(static_cast<double>(columns.size()) / compressed_size, 1.95, 0.05);
+  const std::size_t compressed_size = BlockCodec(kRecordSize).compress(bytes).size();
+  EXPECT_NEAR(static_cast<double>(bytes.size()) / static_cast<double>(compressed_size), 2.1, 0.05);
 }
 
 }  // namespace
