@@ -94,9 +94,9 @@ def measure_copy_rate(cluster: LocalCluster, paths: list[Path], core_count: int)
     return sum(path.stat().st_size for path in paths) / seconds / 1e9
 
 
-def sort_input(cluster: LocalCluster, case: Case) -> Document:
+def sort_input(cluster: LocalCluster, case: Case, output_name: str = "output") -> Document:
     options = [f"--key={key}" for key in case.keys] + (["--parity"] if case.is_protected else ["--replicas=1"])
-    return cluster.run_json("sort", "input", "output", *options)
+    return cluster.run_json("sort", "input", output_name, *options)
 
 
 def remove_dataset(cluster: LocalCluster, name: str, kept_paths: list[Path]) -> None:

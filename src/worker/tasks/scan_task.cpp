@@ -14,56 +14,127 @@ namespace {
 // Striped and rebuilt sections read many disks at once, so they share one queue.
 constexpr std::uint32_t kStripedQueueIndex = std::numeric_limits<std::uint32_t>::max();
 
+// Bytes per second that one thread checks, with slack for slow processors.
+constexpr double kScanThreadRate = 2e9;
+constexpr std::uint64_t kMinScanPartBytes = 32 * kMiB;
+
 using SectionList = std::vector<const pb::Section*>;
 
-pb::SectionResult scan_section(TaskRun& run, storage::PartitionReader::Options options, const pb::Section& section,
-                               const std::stop_token& stop) {
-  const record::KeyFieldMessages& key = run.get_spec().scan().key();
+// Consecutive records of a section, and what their scan has found.
+struct ScanPart {
+  // Counted from the start of the section.
+  std::uint64_t first_record = 0;
+  std::uint64_t record_count = 0;
   std::optional<record::OrderChecker> checker;
-  if (!key.empty()) {
-    checker.emplace(
-        options.record_size, record::SortKeyFormat(options.record_size, key).get_fields(), /*first_index=*/0,
-        run.get_spec().scan().requires_distinct_keys() ? record::EqualKeys::kForbidden : record::EqualKeys::kAllowed);
-  }
-  const std::vector<record::KeyField> fields = record::convert_key_fields(key);
   record::Tally tally;
   std::uint64_t multiset_hash = 0;
-  options.first_record = section.first_content_record();
-  options.record_count = section.record_count();
+  // A ProofError. It does not stop the earlier parts, so that the first violation is the one reported.
+  std::exception_ptr violation;
+};
+
+// Returns the threads that each of `queue_count` queues needs to keep up with the disks. Hard disks get one stream,
+// because further ones would cost seeks.
+std::size_t choose_scan_thread_count(const pb::NodeHardware& hardware, std::size_t queue_count) {
+  double disk_rate = 0;
+  for (const pb::DiskRates& disk : hardware.disks()) disk_rate += disk.is_hard_disk() ? 0 : disk.read_bytes_per_second();
+  const auto count = std::min<std::size_t>(static_cast<std::size_t>(disk_rate / kScanThreadRate), hardware.thread_count());
+  return std::max<std::size_t>(count / std::max<std::size_t>(queue_count, 1), 1);
+}
+
+std::vector<ScanPart> divide_section(const TaskRun& run, const pb::Section& section, std::size_t thread_count) {
+  const std::size_t record_size = run.get_spec().record_size();
+  const auto& scan = run.get_spec().scan();
+  const std::uint64_t record_count = section.record_count();
+  const std::size_t max_count = section.has_parity_sources() ? 1 : thread_count;
+  std::vector<ScanPart> parts(std::clamp<std::uint64_t>(record_count * record_size / kMinScanPartBytes, 1, max_count));
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    ScanPart& part = parts[index];
+    part.first_record = record_count * index / parts.size();
+    part.record_count = record_count * (index + 1) / parts.size() - part.first_record;
+    if (scan.key().empty()) continue;
+    part.checker.emplace(record_size, record::SortKeyFormat(record_size, scan.key()).get_fields(), part.first_record,
+                         scan.requires_distinct_keys() ? record::EqualKeys::kForbidden : record::EqualKeys::kAllowed);
+  }
+  return parts;
+}
+
+// Runs `check`, and adds the position of `section` to the message of a violation, which it throws as ProofError.
+void locate_violation(const pb::Section& section, const std::function<void()>& check) {
+  try {
+    check();
+  } catch (const record::InvalidKeyError& error) {
+    throw ProofError("partition_index={}: record_index={} {}", section.partition_index(), error.get_ordinal(),
+                     error.what());
+  } catch (const ProofError& error) {
+    throw ProofError("partition_index={} is out of order, counting records from record_index={}: {}",
+                     section.partition_index(), section.first_record(), error.what());
+  }
+}
+
+void scan_part(TaskRun& run, storage::PartitionReader::Options options, const pb::Section& section, ScanPart& part,
+               const std::stop_token& stop) {
+  const auto& scan = run.get_spec().scan();
+  const std::vector<record::KeyField> fields = record::convert_key_fields(scan.key());
+  const std::size_t record_size = options.record_size;
+  options.first_record = section.first_content_record() + part.first_record;
+  options.record_count = part.record_count;
   storage::PartitionReader reader(run.get_context().storage, options, section.content(),
                                   run.get_spec().worker_addresses(), stop);
   while (const Buffer buffer = reader.read_next(stop)) {
+    const Bytes records = buffer.get_bytes();
+    const std::uint64_t record_index = part.first_record + part.tally.record_count;
     try {
-      record::validate_keys(fields, buffer.get_bytes(), options.record_size,
-                            section.first_record() + tally.record_count);
-      if (checker) checker->check_without_ordinals(buffer.get_bytes());
-    } catch (const record::InvalidKeyError& error) {
-      throw ProofError("partition_index={}: record_index={} {}", section.partition_index(), error.get_ordinal(),
-                       error.what());
-    } catch (const ProofError& error) {
-      throw ProofError("partition_index={} is out of order, counting records from record_index={}: {}",
-                       section.partition_index(), section.first_record(), error.what());
+      locate_violation(section, [&] {
+        record::validate_keys(fields, records, record_size, section.first_record() + record_index);
+        if (part.checker) part.checker->check_without_ordinals(records);
+      });
+    } catch (const ProofError&) {
+      if (part.first_record == 0) throw;
+      part.violation = std::current_exception();
+      return;
     }
-    if (run.get_spec().scan().hashes_order()) {
-      tally.ordinal_hash += record::compute_content_hash(buffer.get_bytes(), options.record_size, tally.record_count);
-    }
-    if (run.get_spec().scan().hashes_multiset()) {
-      multiset_hash += record::compute_multiset_hash(buffer.get_bytes(), options.record_size);
-    }
+    if (scan.hashes_order()) part.tally.ordinal_hash += record::compute_content_hash(records, record_size, record_index);
+    if (scan.hashes_multiset()) part.multiset_hash += record::compute_multiset_hash(records, record_size);
     if (section.has_first_ordinal()) {
-      tally.add_consecutive(buffer.get_bytes(), options.record_size, section.first_ordinal() + tally.record_count);
+      part.tally.add_consecutive(records, record_size, section.first_ordinal() + record_index);
     } else {
-      tally.add_without_ordinals(buffer.get_bytes(), options.record_size);
+      part.tally.add_without_ordinals(records, record_size);
     }
-    run.add_processed_bytes(buffer.size());
+    run.add_processed_bytes(records.size());
+  }
+}
+
+pb::SectionResult scan_section(TaskRun& run, const pb::Section& section, std::size_t queue_count,
+                               const std::stop_token& stop) {
+  std::vector<ScanPart> parts =
+      divide_section(run, section, choose_scan_thread_count(run.get_context().hardware, queue_count));
+  const auto options = run.get_reader_options(queue_count * parts.size(), section.parity_sources());
+  ThreadGroup threads(stop);
+  for (ScanPart& part : std::span(parts).subspan(1)) {
+    threads.spawn("scan", std::bind_front(scan_part, std::ref(run), options, std::cref(section), std::ref(part)));
+  }
+  try {
+    scan_part(run, options, section, parts.front(), threads.get_stop_token());
+  } catch (const CancelledError&) {
+    // The error of another part has the cause.
+    threads.join();
+    throw;
+  }
+  threads.join();
+  ScanPart& total = parts.front();
+  for (const ScanPart& part : std::span(parts).subspan(1)) {
+    if (part.violation) std::rethrow_exception(part.violation);
+    if (total.checker) locate_violation(section, [&] { total.checker->append(part.checker.value()); });
+    total.tally += part.tally;
+    total.multiset_hash += part.multiset_hash;
   }
   pb::SectionResult result;
   result.set_index(section.index());
-  *result.mutable_tally() = tally.to_message();
-  result.set_multiset_hash(multiset_hash);
-  if (checker) {
-    result.set_first_key(checker->get_first_key());
-    result.set_last_key(checker->get_last_key());
+  *result.mutable_tally() = total.tally.to_message();
+  result.set_multiset_hash(total.multiset_hash);
+  if (total.checker) {
+    result.set_first_key(total.checker->get_first_key());
+    result.set_last_key(total.checker->get_last_key());
   }
   return result;
 }
@@ -87,8 +158,7 @@ void run_scan_task(TaskRun& run, const std::stop_token& stop) {
       *scanned.mutable_tally() = expected;
       scanned.set_index(section->index());
       run.run_scrub_check(storage::ScrubLog::Check::kRecords, compute_fingerprint(section->SerializeAsString()), [&] {
-        scanned =
-            scan_section(run, run.get_reader_options(queues.size(), section->parity_sources()), *section, queue_stop);
+        scanned = scan_section(run, *section, queues.size(), queue_stop);
         const record::Tally tally = record::Tally::from_message(scanned.tally());
         return tally.record_count == expected.record_count() &&
                tally.checksum == record::Tally::from_message(expected).checksum;
