@@ -14,6 +14,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from glob import glob
 from pathlib import Path
 
 from benchmark_cluster import Document, LocalCluster
@@ -85,7 +86,8 @@ def run_loaded_cluster(binary: Path, case: Case, arguments: argparse.Namespace) 
 
 
 def list_data_files(cluster: LocalCluster) -> list[Path]:
-    return [path for disks in cluster.list_disks() for disk in disks for path in disk.rglob("*.dat")]
+    """Unlike Path.glob(), glob() skips a directory that is deleted meanwhile."""
+    return [Path(path) for disks in cluster.list_disks() for disk in disks for path in glob(f"{disk}/data/*/*.dat")]
 
 
 def measure_copy_rate(cluster: LocalCluster, paths: list[Path], core_count: int) -> float:

@@ -35,7 +35,8 @@ def time_mount(cluster: LocalCluster, reader_count: int) -> float:
     """Each reader reads its own part of the partition, through a new mount and so without the page cache."""
     with ExitStack() as teardown:
         directory = mount_local_directory(cluster, cluster.get_process("worker", 0)["name"], teardown)
-        return measure_copy_seconds(sorted(directory.iterdir()), reader_count)
+        seconds = measure_copy_seconds(sorted(directory.iterdir()), reader_count)
+    return seconds
 
 
 def measure_commands(binary: Path, arguments: argparse.Namespace) -> Document:

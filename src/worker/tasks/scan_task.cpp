@@ -36,8 +36,10 @@ struct ScanPart {
 // because further ones would cost seeks.
 std::size_t choose_scan_thread_count(const pb::NodeHardware& hardware, std::size_t queue_count) {
   double disk_rate = 0;
-  for (const pb::DiskRates& disk : hardware.disks()) disk_rate += disk.is_hard_disk() ? 0 : disk.read_bytes_per_second();
-  const auto count = std::min<std::size_t>(static_cast<std::size_t>(disk_rate / kScanThreadRate), hardware.thread_count());
+  for (const pb::DiskRates& disk : hardware.disks())
+    disk_rate += disk.is_hard_disk() ? 0 : disk.read_bytes_per_second();
+  const auto count =
+      std::min<std::size_t>(static_cast<std::size_t>(disk_rate / kScanThreadRate), hardware.thread_count());
   return std::max<std::size_t>(count / std::max<std::size_t>(queue_count, 1), 1);
 }
 
@@ -93,7 +95,8 @@ void scan_part(TaskRun& run, storage::PartitionReader::Options options, const pb
       part.violation = std::current_exception();
       return;
     }
-    if (scan.hashes_order()) part.tally.ordinal_hash += record::compute_content_hash(records, record_size, record_index);
+    if (scan.hashes_order())
+      part.tally.ordinal_hash += record::compute_content_hash(records, record_size, record_index);
     if (scan.hashes_multiset()) part.multiset_hash += record::compute_multiset_hash(records, record_size);
     if (section.has_first_ordinal()) {
       part.tally.add_consecutive(records, record_size, section.first_ordinal() + record_index);

@@ -55,6 +55,22 @@ def test_intact_output_passes_with_the_checksum_of_its_imported_input(cluster):
     cluster.run("verify", "output", "--input", "missing", expected_exit_code=EXIT_NOT_FOUND)
 
 
+@pytest.mark.parametrize("misordered_indexes", [[], [350_000], [500_000], [340_000, 350_002]])
+def test_large_file_reports_its_first_misordered_record(start_cluster, misordered_indexes):
+    """On fast disks, two threads check the records before and after record_index=350000."""
+    keys = list(range(700_000))
+    for index in misordered_indexes:
+        keys[index - 1], keys[index] = keys[index], keys[index - 1]
+    data = b"".join(key.to_bytes(10, "big").ljust(100, b"x") for key in keys)
+    cluster = start_cluster(nodes=1, threads=4)
+    cluster.write_import_file(0, 0, "part", data)
+    cluster.run("import", "input", "--glob", "part", "--record-format", "binary")
+    if misordered_indexes:
+        assert f"record_index={misordered_indexes[0]} " in get_verify_error(cluster, "input", "--key", "0:10")
+    else:
+        assert cluster.run_json("verify", "input", "--key", "0:10")["checksum"] == compute_checksum(data)
+
+
 @pytest.mark.parametrize("defect", DEFECTS)
 def test_damaged_file_fails(cluster, defect):
     path = sort_imported_records(cluster)[1]
