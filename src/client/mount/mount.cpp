@@ -25,6 +25,8 @@ static_assert(kRootInode == FUSE_ROOT_ID);
 // The most reads, and the most other requests, that are served at once.
 constexpr int kReadThreadCount = 24;
 constexpr int kMetadataThreadCount = 8;
+// With its default of 9 pending reads, the kernel drops read-ahead, and later requests those pages out of order.
+constexpr unsigned kMaxBackgroundReadCount = 256;
 constexpr Seconds kTickInterval{0.5};
 constexpr Seconds kMaxConnectionIdleTime{0.1};
 // Attributes never change.
@@ -105,6 +107,11 @@ std::string find_user_name(uid_t user_id) {
   std::vector<char> buffer(16 * kKiB);
   getpwuid_r(user_id, &entry, buffer.data(), buffer.size(), &result);
   return result != nullptr ? entry.pw_name : std::to_string(user_id);
+}
+
+void handle_init(void* /*state*/, fuse_conn_info* connection) {
+  connection->max_background = kMaxBackgroundReadCount;
+  connection->congestion_threshold = kMaxBackgroundReadCount;
 }
 
 void handle_lookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
@@ -220,7 +227,8 @@ class Session {
     std::string program = "pipesort";
     std::array values{program.data(), options.data()};
     fuse_args arguments = FUSE_ARGS_INIT(values.size(), values.data());
-    const fuse_lowlevel_ops operations{.lookup = handle_lookup,
+    const fuse_lowlevel_ops operations{.init = handle_init,
+                                       .lookup = handle_lookup,
                                        .getattr = handle_getattr,
                                        .open = handle_open,
                                        .read = handle_read,
