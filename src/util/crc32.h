@@ -10,7 +10,15 @@
 namespace pipesort {
 
 // The CRC-32 of consecutive blocks of one size, for the blocks where it has been computed already.
-using KnownCrcs = std::span<const std::optional<std::uint32_t>>;
+struct KnownCrcs : std::span<const std::optional<std::uint32_t>> {
+  using span::span;
+  // Implicit, so that subspan() yields KnownCrcs, without `crc32c_values`.
+  KnownCrcs(span crc32_values, std::span<const std::uint32_t> crc32c = {})  // NOLINT(google-explicit-constructor)
+      : span(crc32_values), crc32c_values(crc32c) {}
+
+  // The CRC-32C of each of those blocks, or empty.
+  std::span<const std::uint32_t> crc32c_values;
+};
 
 // Returns the CRC-32 (gzip's) of `bytes`, continuing from the `previous_crc` of the bytes before them. Thread-safe.
 std::uint32_t compute_crc32(Bytes bytes, std::uint32_t previous_crc = 0);

@@ -21,14 +21,14 @@ class OutputSink {
   // Returns the number of records in every stripe but the last of a range. Positive and constant.
   virtual std::size_t get_stripe_record_count() const = 0;
 
-  // Returns the size of the blocks whose CRC-32 the sink needs, or zero if it needs none. Constant.
+  // Returns the size of the blocks whose CRCs the sink needs, or zero if it needs none. Constant.
   virtual std::size_t get_checksum_block_size() const { return 0; }
 
   // Returns a buffer with capacity for one stripe, waiting until one is free.
   virtual Buffer acquire(const std::stop_token& stop) = 0;
 
   // Takes the next stripe in key order. Its size() is a positive multiple of the record size. `block_crcs` has
-  // the CRC-32 of each of its blocks as they were checked. Must not wait for a disk.
+  // both CRCs of each of its blocks as they were checked. Must not wait for a disk.
   virtual void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& stop) = 0;
 
   // The stripes of a key range have all been submitted.

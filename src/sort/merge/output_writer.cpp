@@ -111,36 +111,39 @@ void OutputWriter::extend_fragments(Part& part, std::size_t offset, Bytes bytes)
     if (part.fragments.empty() || offset % block_size_ == 0) part.fragments.push_back({.offset = offset});
     BlockFragment& fragment = part.fragments.back();
     const std::size_t size = std::min(bytes.size(), block_size_ - offset % block_size_);
-    fragment.crc = compute_crc32(bytes.first(size), fragment.crc);
+    fragment.crc.add_bytes(bytes.first(size));
     fragment.size += size;
     offset += size;
     bytes = bytes.subspan(size);
   }
 }
 
-std::vector<std::optional<std::uint32_t>> OutputWriter::list_block_crcs(const Stripe& stripe) const {
+void OutputWriter::collect_block_crcs(Stripe& stripe) const {
   const Bytes bytes = stripe.buffer.get_bytes();
-  std::vector<std::optional<std::uint32_t>> crcs;
   for (const auto& [first_index, part] : stripe.parts) {
     for (const auto& [offset, size, crc] : part.fragments) {
       const std::size_t block_offset = round_down(offset, block_size_);
       const Bytes block = bytes.subspan(block_offset, std::min(block_size_, bytes.size() - block_offset));
-      if (offset == block_offset) crcs.emplace_back(size == block.size() ? crc : compute_crc32(block));
-      if (size < block.size() && compute_crc32(bytes.subspan(offset, size)) != crc) {
+      if (offset == block_offset) {
+        DualCrc block_crc = crc;
+        block_crc.add_bytes(block.subspan(size));
+        stripe.block_crcs.emplace_back(block_crc.crc32);
+        stripe.block_crc32c_values.push_back(block_crc.crc32c);
+      }
+      if (size < block.size() && compute_crc32(bytes.subspan(offset, size)) != crc.crc32) {
         throw CorruptionError("output records from record_index={} on have changed in memory after they were checked",
                               first_index);
       }
     }
   }
-  return crcs;
 }
 
 // One thread at a time submits, and also takes the stripes that others complete meanwhile. After an exception either
 // the stripe never becomes complete, or is_submitting_ stays set. Both hold back all later stripes.
 void OutputWriter::complete_stripe(MutexLock& lock, Stripe& stripe, const std::stop_token& stop) {
-  stripe.block_crcs = run_unlocked(lock, [&] {
+  run_unlocked(lock, [&] {
     stripe.buffer.resize(stripe.record_count * format_.get_record_size());
-    return list_block_crcs(stripe);
+    collect_block_crcs(stripe);
   });
   stripe.is_complete = true;
   if (std::exchange(is_submitting_, true)) return;
@@ -154,7 +157,9 @@ void OutputWriter::submit_first_stripe(MutexLock& lock, const std::stop_token& s
     order_checker_.append(part.order_checker);
     tally_ += part.tally;
   }
-  run_unlocked(lock, [&] { sink_.submit(std::move(stripe.buffer), stripe.block_crcs, stop); });
+  run_unlocked(lock, [&] {
+    sink_.submit(std::move(stripe.buffer), {stripe.block_crcs, stripe.block_crc32c_values}, stop);
+  });
   stripes_.pop_front();
   ++submitted_stripe_count_;
 }

@@ -41,7 +41,7 @@ class OutputWriter {
   struct BlockFragment {
     std::size_t offset = 0;
     std::size_t size = 0;
-    std::uint32_t crc = 0;
+    DualCrc crc;
   };
 
   // Consecutive records of one stripe, which have been checked.
@@ -56,9 +56,10 @@ class OutputWriter {
     // By the output index of their first record.
     std::map<std::uint64_t, Part> parts;
     std::size_t record_count = 0;
-    // Set once it has all of its parts and its block_crcs.
+    // Set once it has all of its parts and checksums.
     bool is_complete = false;
     std::vector<std::optional<std::uint32_t>> block_crcs;
+    std::vector<std::uint32_t> block_crc32c_values;
   };
 
   Stripe& wait_for_stripe(std::uint64_t stripe_index, const std::stop_token& stop);
@@ -66,7 +67,7 @@ class OutputWriter {
   Part fill_part(Stripe& stripe, std::uint64_t first_index, const SortedRecords& records, std::size_t record_index,
                  std::size_t record_count, OutputTimes& times) const;
   void extend_fragments(Part& part, std::size_t offset, Bytes bytes) const;
-  std::vector<std::optional<std::uint32_t>> list_block_crcs(const Stripe& stripe) const;
+  void collect_block_crcs(Stripe& stripe) const;
   // These two release `lock` while they work.
   void complete_stripe(MutexLock& lock, Stripe& stripe, const std::stop_token& stop) REQUIRES(mutex_);
   void submit_first_stripe(MutexLock& lock, const std::stop_token& stop) REQUIRES(mutex_);

@@ -171,6 +171,12 @@ TEST_F(OutputWriterTest, ChecksumsAllBlocksOfAStripe) {
     std::size_t get_checksum_block_size() const override { return 1024; }
     void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& stop) override {
       crcs.assign(block_crcs.begin(), block_crcs.end());
+      for (std::size_t index = 0; index < block_crcs.size(); ++index) {
+        const Bytes rest = stripe.get_bytes().subspan(index * 1024);
+        DualCrc expected_crc;
+        expected_crc.add_bytes(rest.first(std::min<std::size_t>(1024, rest.size())));
+        EXPECT_EQ(block_crcs.crc32c_values[index], expected_crc.crc32c) << "index=" << index;
+      }
       CollectingSink::submit(std::move(stripe), block_crcs, stop);
     }
     std::vector<std::optional<std::uint32_t>> crcs;
