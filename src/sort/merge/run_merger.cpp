@@ -10,8 +10,8 @@ namespace {
 // A slice should fit in the L2 cache, unless it then has too few records of each run to amortize the run's search.
 std::size_t choose_slice_record_count(const SortContext& context, std::size_t run_count) {
   constexpr std::size_t kCachedSliceBytes = kMiB;
-  constexpr std::size_t kMinRecordsPerRun = 64;
-  return std::min(std::max(kCachedSliceBytes / context.layout.tagged_size, kMinRecordsPerRun * run_count),
+  const std::size_t records_per_run = choose_slice_records_per_run(context.merge_thread_count);
+  return std::min(std::max(kCachedSliceBytes / context.layout.tagged_size, records_per_run * run_count),
                   (context.max_slice_record_count - 1) * 2 / 3);
 }
 

@@ -35,7 +35,7 @@ std::size_t get_merge_heap_bytes(const record::SortKeyFormat& format, const RunS
   const std::size_t record_count = choose_max_slice_record_count(format, settings);
   return settings.merge_thread_count *
              (record_count * RecordSorter::kHeapBytesPerRecord + range_count * sizeof(PackedRange)) +
-         std::max<std::size_t>(settings.merge_thread_count / 2, 1) * get_block_heap_bytes(format, settings.batch_bytes);
+         get_max_spill_thread_count(settings.merge_thread_count) * get_block_heap_bytes(format, settings.batch_bytes);
 }
 
 std::uint64_t estimate_record_capacity(const record::SortKeyFormat& format, const RunStoreSettings& settings) {

@@ -15,7 +15,7 @@ constexpr std::size_t kEarlySpillDivisor = 16;
 constexpr double kEarlySpillInputFraction = 0.9;
 // Spills run in parallel only while the final merge will have this much of the pool for each run on disk.
 constexpr double kMinPagesPerParallelRun = 16;
-constexpr double kMinSeeksPerParallelRun = 8;
+constexpr double kMinSeeksPerParallelRun = 2;
 
 // Limits the pages held back for decompression to a fraction of the pool, and with it the fan-in of a spill.
 std::size_t get_max_decode_page_count(std::size_t pool_page_count) {

@@ -25,7 +25,8 @@ struct RunStoreSettings {
   std::size_t thread_count = 1;
   // Threads that merge() starts; at least 1. Up to half as many spill.
   std::size_t merge_thread_count = 1;
-  // The slice buffers of all merge threads take at most memory_bytes / slice_memory_divisor. More than kMinPageCount.
+  // The slice buffers of up to three merge threads take at most memory_bytes / slice_memory_divisor, and those of more
+  // threads up to a 40th. More than kMinPageCount.
   std::size_t slice_memory_divisor = 192;
   // Size of a spill write, and so the largest contiguous part of a run on one disk when there are several disks.
   std::size_t spill_request_bytes = 4 * kMiB;

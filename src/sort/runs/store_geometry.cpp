@@ -9,13 +9,13 @@ namespace {
 
 // The largest slice is half as large again as the average one, which should fit in the L2 cache.
 constexpr std::size_t kCachedSliceBytes = 3 * kMiB / 2;
-// With many runs, a larger slice amortizes the search in each run.
-constexpr std::size_t kSliceRecordsPerRun = 96;
+// The slice buffers of many threads may take up to this part of the memory.
+constexpr std::size_t kMinSliceMemoryDivisor = 40;
 constexpr std::size_t kMinSliceRecordCount = 4;
 // Without a few free pages, the first writes of a spill would be tiny.
 constexpr std::size_t kPagesPerSpillReservePage = 1024;
 // Further spill threads may reserve this part of the pool.
-constexpr std::size_t kSpillThreadReserveDivisor = 24;
+constexpr std::size_t kSpillThreadReserveDivisor = 16;
 
 CompressionMode choose_compression(const RunStoreSettings& settings, const PageLayout& layout) {
   const bool fits_in_memory = settings.expected_bytes > 0 && settings.expected_bytes < settings.memory_bytes / 10 * 9;
@@ -33,9 +33,12 @@ std::size_t get_slice_record_size(const record::SortKeyFormat& format) {
 std::size_t choose_max_slice_record_count(const record::SortKeyFormat& format, const RunStoreSettings& settings) {
   const std::size_t record_size = get_slice_record_size(format);
   const std::size_t run_count = estimate_merge_run_count(settings.memory_bytes, settings.batch_bytes);
-  const std::size_t best_bytes = std::max(kCachedSliceBytes, kSliceRecordsPerRun * run_count * record_size);
-  const std::size_t max_bytes = std::min(
-      settings.batch_bytes, settings.memory_bytes / settings.slice_memory_divisor / settings.merge_thread_count);
+  const std::size_t thread_count = settings.merge_thread_count;
+  const std::size_t best_bytes =
+      std::max(kCachedSliceBytes, 3 * choose_slice_records_per_run(thread_count) / 2 * run_count * record_size);
+  const std::size_t divisor = std::max(settings.slice_memory_divisor / std::max<std::size_t>(thread_count / 2, 1),
+                                       std::min(kMinSliceMemoryDivisor, settings.slice_memory_divisor));
+  const std::size_t max_bytes = std::min(settings.batch_bytes, settings.memory_bytes / divisor / thread_count);
   return std::max(std::min(best_bytes, max_bytes) / record_size, kMinSliceRecordCount);
 }
 
@@ -77,9 +80,8 @@ StoreGeometry::StoreGeometry(const record::SortKeyFormat& format, const RunStore
   max_read_page_count = convert_to_pages(settings.read_request_bytes, SIZE_MAX);
   seek_page_count = static_cast<double>(settings.seek_bytes) / static_cast<double>(layout.page_size);
   expected_record_count = settings.expected_bytes / tagged_size;
-  // The disks read a byte for each that is spilled, so spills need half the rate of the merge.
-  spill_thread_count = std::clamp<std::size_t>(
-      merge_thread_count / 2, 1, 1 + page_count / kSpillThreadReserveDivisor / count_pages_held_by_spill());
+  spill_thread_count = std::min(get_max_spill_thread_count(merge_thread_count),
+                                1 + page_count / kSpillThreadReserveDivisor / count_pages_held_by_spill());
 
   const std::uint64_t range_record_count = std::max<std::uint64_t>(expected_record_count, batch_record_count);
   const std::uint64_t input_record_count = std::max(settings.input_record_count, range_record_count);

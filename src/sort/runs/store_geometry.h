@@ -22,6 +22,18 @@ inline std::size_t estimate_merge_run_count(std::size_t memory_bytes, std::size_
   return 2 * memory_bytes / std::max<std::size_t>(batch_bytes, 1);
 }
 
+// Returns the records of each run in an average slice, which amortize the search in that run. Merge threads cut their
+// slices one at a time, so many threads need larger ones.
+inline std::size_t choose_slice_records_per_run(std::size_t merge_thread_count) {
+  return 64 * std::clamp<std::size_t>(merge_thread_count / 2, 1, 4);
+}
+
+// The disks read a byte for each that is spilled, so spills need half the rate of the merge. One thread keeps up with
+// the disks of three merge threads.
+inline std::size_t get_max_spill_thread_count(std::size_t merge_thread_count) {
+  return merge_thread_count <= 3 ? 1 : (merge_thread_count + 1) / 2;
+}
+
 // Returns the bound on the records of each merge thread's slice.
 std::size_t choose_max_slice_record_count(const record::SortKeyFormat& format, const RunStoreSettings& settings);
 

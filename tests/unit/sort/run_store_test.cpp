@@ -140,7 +140,7 @@ TEST_F(RunStoreTest, SpillsOnSeveralThreadsOnlyIfSeeksAreCheap) {
   settings.merge_thread_count = 8;
   settings.spill_request_bytes = 16 * kKiB;
   const std::uint32_t parallel_run_count = sort_and_compare(records, settings).run_count;
-  settings.seek_bytes = 512 * kKiB;
+  settings.seek_bytes = 2 * kMiB;
   const std::uint32_t serial_run_count = sort_and_compare(records, settings).run_count;
   EXPECT_LE(serial_run_count, 5);
   EXPECT_GT(parallel_run_count, 6);
