@@ -12,7 +12,7 @@ namespace pipesort::client {
 namespace {
 
 constexpr std::size_t kLookupReaderBytes = 32 * kMaxFetchBytes;
-constexpr std::size_t kLeaseThreadCount = 8;
+constexpr std::size_t kLeaseThreadCount = 16;
 constexpr int kMaxListingCount = 5;
 
 }  // namespace
@@ -159,15 +159,22 @@ std::vector<std::vector<FoundRecords>> DatasetGroup::select_records(const Downlo
   return selections;
 }
 
+void DatasetGroup::visit_leases(const std::function<void(const Lease&)>& visit) const {
+  const auto visit_index = [&](std::size_t index, const std::stop_token& /*thread_stop*/) {
+    visit(*datasets_[index]->get_sources()->lease);
+  };
+  datasets_.size() == 1 ? visit_index(0, {}) : run_in_parallel(datasets_.size(), kLeaseThreadCount, visit_index);
+}
+
 void DatasetGroup::renew_leases(const std::stop_token& stop) const {
-  for (const std::unique_ptr<PinnedDataset>& dataset : datasets_) dataset->get_sources()->lease->renew(stop);
+  visit_leases([&](const Lease& lease) { lease.renew(stop); });
 }
 
 void DatasetGroup::release_leases() const {
-  for (const std::unique_ptr<PinnedDataset>& dataset : datasets_) {
-    dataset->get_sources()->lease->release();
-    dataset->get_sources()->lease->throw_if_refused();
-  }
+  visit_leases([](const Lease& lease) {
+    lease.release();
+    lease.throw_if_refused();
+  });
 }
 
 }  // namespace pipesort::client

@@ -48,6 +48,7 @@ class DatasetGroup {
                                const std::function<void()>& read, const std::uint64_t& position,
                                const std::stop_token& stop);
   Datasets pin_matches(ApiClient& api, const std::string& pattern, const std::stop_token& stop) const;
+  void visit_leases(const std::function<void(const Lease&)>& visit) const;
   void combine_headers(const DownloadOptions& options);
   std::string read_range(const Sources& sources, const pb::Partition& partition, std::uint64_t first_record,
                          std::uint64_t record_count, const std::stop_token& stop) const;

@@ -137,27 +137,36 @@ std::size_t OmittedKeys::find_slot(std::string_view canonical_key, std::uint32_t
   }
 }
 
-bool OmittedKeys::is_listed(const std::byte* record, std::string& canonical_key) const {
-  canonical_key.clear();
-  bool is_listed = false;
-  const KeyField* field = parser_.get_fields().data();
-  for (std::uint64_t counts = field_counts_; counts != 0; counts >>= 1, ++field) {
-    if (!append_canonical_value(*field, field->view_bytes(record), canonical_key)) break;
-    if ((counts & 1) == 0) continue;
-    const std::uint32_t number = slots_[find_slot(canonical_key, hash_key(canonical_key))].entry_number;
+// A large table exceeds the CPU's caches, so the slots of the whole batch are prefetched before the first is read.
+void OmittedKeys::drop_records(const std::byte* records, std::span<bool> is_kept) const {
+  struct Probe {
+    std::size_t offset;
+    std::size_t size;
+    std::uint32_t hash;
+    std::uint32_t record_index;
+  };
+  std::vector<Probe> probes;
+  probes.reserve(is_kept.size());
+  std::string keys;
+  for (std::uint32_t index = 0; index < is_kept.size(); ++index) {
+    const std::size_t offset = keys.size();
+    const KeyField* field = parser_.get_fields().data();
+    for (std::uint64_t counts = field_counts_; counts != 0; counts >>= 1, ++field) {
+      if (!append_canonical_value(*field, field->view_bytes(records + index * record_size_), keys)) break;
+      if ((counts & 1) == 0) continue;
+      const std::uint32_t hash = hash_key(std::string_view(keys).substr(offset));
+      probes.push_back({offset, keys.size() - offset, hash, index});
+      __builtin_prefetch(&slots_[hash & (slots_.size() - 1)]);
+    }
+  }
+  for (const Probe& probe : probes) {
+    const std::string_view key = std::string_view(keys).substr(probe.offset, probe.size);
+    const std::uint32_t number = slots_[find_slot(key, probe.hash)].entry_number;
     if (number == 0) continue;
-    is_listed |= entries_[number - 1].is_listed;
+    if (entries_[number - 1].is_listed) is_kept[probe.record_index] = false;
     // A store for each record of a frequent key would move its cache line between the threads.
     std::atomic<bool>& has_records = has_records_[number - 1];
     if (!has_records.load(std::memory_order_relaxed)) has_records.store(true, std::memory_order_relaxed);
-  }
-  return is_listed;
-}
-
-void OmittedKeys::drop_records(const std::byte* records, std::span<bool> is_kept) const {
-  std::string canonical_key;
-  for (std::size_t index = 0; index < is_kept.size(); ++index) {
-    if (is_listed(records + index * record_size_, canonical_key)) is_kept[index] = false;
   }
 }
 

@@ -48,7 +48,6 @@ class OmittedKeys {
   std::uint32_t add_entry(std::string_view canonical_key, std::size_t field_count);
   // Returns the slot of the key, or the empty one in which it belongs.
   std::size_t find_slot(std::string_view canonical_key, std::uint32_t hash) const;
-  bool is_listed(const std::byte* record, std::string& canonical_key) const;
 
   const KeyValueParser parser_;
   const std::size_t record_size_;

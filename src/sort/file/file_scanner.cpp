@@ -107,6 +107,7 @@ void FileScanner::filter_chunks(const std::stop_token& stop) {
   const auto add_batch = [&] {
     const Bytes batch(tagged_records.data(), std::exchange(end, tagged_records.data()));
     store_.add_batch({&batch, 1}, stop);
+    options_.report_kept_records(batch.size() / format_.get_tagged_size());
   };
   record::FilteredBatch kept;
   record::FilterTally tally;

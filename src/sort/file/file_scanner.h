@@ -28,6 +28,8 @@ class FileScanner {
     std::function<void(std::uint64_t)> report_chunk;
     // Unless it is null, only what it keeps is added, and `format` is that of its output. It requires sample_bytes=0.
     const record::RecordFilter* filter = nullptr;
+    // Only with a filter: called with the number of records of each batch that is added, from any thread.
+    std::function<void(std::uint64_t)> report_kept_records;
   };
 
   // `input`, `format`, `disk` and `store` must outlive the scanner. A buffer of `buffers` must hold a tagged chunk, or

@@ -10,6 +10,7 @@
 #include "sort/file/output_stream.h"
 #include "sort/merge/run_store.h"
 #include "sort/runs/block.h"
+#include "util/concurrency/blocking_queue.h"
 #include "util/concurrency/mutex.h"
 #include "util/concurrency/thread_group.h"
 
@@ -108,7 +109,10 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   // As with a stream, the size of a filtered input is known only after the scan.
   const bool has_record_count = input.get_record_count() && filter == nullptr;
   const std::uint64_t record_count = has_record_count ? input.get_record_count().value_or(0) : 0;
-  const MemoryPlan plan = plan_memory(options, format, record_count);
+  MemoryPlan plan = plan_memory(options, format, record_count);
+  // The store does not compress what is known to fit in its memory.
+  const std::uint64_t max_bytes = input.get_record_count().value_or(0) * format.get_tagged_size();
+  if (filter != nullptr && max_bytes < plan.store.memory_bytes) plan.store.expected_bytes = max_bytes;
 
   // Input and output have a request queue of their own, which the runs do not share.
   const bool is_stream = static_cast<bool>(targets.output_stream);
@@ -116,7 +120,7 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
       list_disks({is_stream ? targets.temp_directories.front() : targets.output_path.parent_path()}));
   io::Disk& file_disk = file_disks.get_disk(0);
   io::DiskSet run_disks(list_disks(targets.temp_directories));
-  const std::uint64_t run_bytes = estimate_run_bytes(format, plan.store);
+  const std::uint64_t run_bytes = has_record_count ? estimate_run_bytes(format, plan.store) : 0;
   validate_free_space(file_disk, is_stream ? 0 : record_count * record_size, run_disks, run_bytes);
 
   const auto arena = std::make_shared<MemoryArena>(plan.store.memory_bytes + plan.buffer_count * plan.buffer_size);
@@ -132,19 +136,28 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
     return &output_file.emplace(std::move(output_options), file_disk, buffers);
   };
   const bool may_reread = run_bytes > 0 && !has_dedicated_run_disks(run_disks, input, is_stream ? nullptr : &file_disk);
+  BlockingQueue<std::uint64_t> kept_counts;
   FileScanner scanner({plan.chunk_record_count, plan.thread_count, may_reread ? plan.sample_bytes : 0,
-                       std::bind_front(&ProgressReporter::add_read_records, &progress), filter},
+                       std::bind_front(&ProgressReporter::add_read_records, &progress), filter,
+                       [&](std::uint64_t count) { kept_counts.push(count); }},
                       input, format, file_disk, buffers, store);
 
   OutputSink* output = nullptr;
   record::FilterTally tally;
   ThreadGroup first_pass(stop);
   // On tmpfs, preallocating the output takes a third of the whole sort's time.
-  if (has_record_count) {
-    first_pass.spawn("preallocate",
-                     [&](const std::stop_token& /*thread_stop*/) { output = create_output(record_count); });
+  if (has_record_count || filter != nullptr) {
+    first_pass.spawn("preallocate", [&](const std::stop_token& thread_stop) {
+      output = create_output(record_count);
+      while (const std::optional<std::uint64_t> count = kept_counts.pop(thread_stop)) {
+        if (output_file) output_file->reserve_records(*count);
+      }
+    });
   }
-  first_pass.spawn("scan", [&](const std::stop_token& thread_stop) { tally = scanner.scan(thread_stop); });
+  first_pass.spawn("scan", [&](const std::stop_token& thread_stop) {
+    tally = scanner.scan(thread_stop);
+    kept_counts.close();
+  });
   first_pass.join();
   tally.prove_conservation();
   const record::UnmatchedKeys unmatched_keys =

@@ -23,7 +23,13 @@ class SubrangeOwner final : public BufferOwner {
 
 OutputFile::OutputFile(Options options, io::Disk& disk, std::shared_ptr<BufferPool> stripes)
     : options_(std::move(options)), disk_(disk), file_(disk.create_scratch_file()), stripes_(std::move(stripes)) {
-  if (options_.record_count > 0) file_->preallocate(0, options_.record_count * options_.record_size);
+  reserve_records(options_.record_count);
+}
+
+void OutputFile::reserve_records(std::uint64_t record_count) {
+  const std::uint64_t size = record_count * options_.record_size;
+  if (size > 0) file_->preallocate(reserved_bytes_, size);
+  reserved_bytes_ += size;
 }
 
 // A stripe's address is congruent to its file offset modulo kIoAlignment, so that it is written without a copy.

@@ -18,7 +18,7 @@ class OutputFile final : public OutputSink {
   struct Options {
     std::filesystem::path path;
     std::size_t record_size = 0;
-    // At most so many are submitted.
+    // At most so many are submitted, and those of reserve_records().
     std::uint64_t record_count = 0;
     std::size_t stripe_record_count = 0;
     // Called with the number of records submitted so far.
@@ -28,6 +28,9 @@ class OutputFile final : public OutputSink {
   // `disk` must outlive the object, and its directory must be the one that holds options.path. A buffer of `stripes`
   // must hold a stripe and 2 * kIoAlignment more bytes. Throws IoError.
   OutputFile(Options options, io::Disk& disk, std::shared_ptr<BufferPool> stripes);
+
+  // Allocates space for so many more records than options.record_count. Throws IoError.
+  void reserve_records(std::uint64_t record_count);
 
   std::size_t get_stripe_record_count() const override { return options_.stripe_record_count; }
   Buffer acquire(const std::stop_token& stop) override;
@@ -44,6 +47,7 @@ class OutputFile final : public OutputSink {
   io::Disk& disk_;
   const std::shared_ptr<io::File> file_;
   const std::shared_ptr<BufferPool> stripes_;
+  std::uint64_t reserved_bytes_ = 0;
   std::uint64_t acquired_bytes_ = 0;
   std::uint64_t submitted_bytes_ = 0;
   // The submitted bytes after the last aligned offset. The next write starts with them.
