@@ -50,7 +50,9 @@ void add_sort_command(Context& context, Command root) {
   const std::shared_ptr<JobArguments> arguments = declare_job(context, command);
   pb::SortRequest& request = *arguments->request.mutable_sort();
   command
-      .add_option("NAME", "", "INPUT... OUTPUT: the datasets to sort, in input order, and the name of the result",
+      .add_option("NAME", "",
+                  "INPUT... OUTPUT: the datasets to sort, or patterns such as 'night-*', in input order, and the name "
+                  "of the result",
                   [&request](const std::string& value) {
                     std::string previous = std::exchange(*request.mutable_output(), parse_utf8_string(value));
                     if (previous.empty()) return;

@@ -14,7 +14,8 @@ from harness.program import BINARY, REPOSITORY
 from harness.records import assert_same_records
 
 COOKBOOK = (REPOSITORY / "docs" / "cookbook.md").read_text()
-MERGE, GROUP_BY, PARTITION_LIKE, JOIN, CONTROL_STATEMENTS, SORT_FILE = re.findall(r"```\w+\n(.*?)```", COOKBOOK, re.S)
+EXAMPLES = re.findall(r"```\w+\n(.*?)```", COOKBOOK, re.S)
+MERGE, NIGHTS, GROUP_BY, PARTITION_LIKE, JOIN, CONTROL_STATEMENTS, SORT_FILE, COPYBOOK, _, SELECTION = EXAMPLES
 PAYMENT = struct.Struct(">16sqq")
 
 
@@ -146,7 +147,7 @@ def apply_control_statements(records):
     return [first_records[key] for key in sorted(first_records)]
 
 
-def test_sort_file_equals_the_control_statements(tmp_path):
+def write_sales(directory):
     generator = random.Random(2)
     records = [
         generator.choice(["ACME 1", "acme 1", "1ACME ", "ACME 2"]).encode("cp037")
@@ -154,6 +155,33 @@ def test_sort_file_equals_the_control_statements(tmp_path):
         + generator.randbytes(69)
         for _ in range(3000)
     ]
-    (tmp_path / "sortin").write_bytes(b"".join(records))
+    (directory / "sortin").write_bytes(b"".join(records))
+    return records
+
+
+def test_sort_file_equals_the_control_statements(tmp_path):
+    records = write_sales(tmp_path)
     run_script(SORT_FILE, tmp_path)
     assert_same_records((tmp_path / "sortout").read_bytes(), b"".join(apply_control_statements(records)), 80)
+
+
+def test_sort_file_selects_and_reformats(tmp_path):
+    rows = [
+        record[6:11] + record[:6]
+        for record in write_sales(tmp_path)
+        if record[:4] == "ACME".encode("cp037") and decode_packed(record[6:11]) > 25_000_000
+    ]
+    rows.sort(key=lambda row: -decode_packed(row[:5]))
+    (tmp_path / "SALE.cpy").write_text(COPYBOOK)
+    run_script(SELECTION, tmp_path)
+    assert rows
+    assert_same_records((tmp_path / "sortout").read_bytes(), b"".join(rows), 11)
+
+
+def test_lookup_finds_a_card_in_all_nights(payments):
+    payments.merge_night(2, payments.cards)
+    cluster, card = payments.cluster, payments.cards[0]
+    for night in ("1", "2"):
+        run_script(NIGHTS, cluster.directory, PIPESORT_CLUSTER=cluster.client_config, night=night, card=card)
+    rows = sorted((row for row in payments.rows if row[0] == card), key=lambda row: row[1])
+    assert (cluster.directory / "card.dat").read_bytes() == b"".join(PAYMENT.pack(*row) for row in rows)
