@@ -59,7 +59,7 @@ void SortJob::start() {
   if (progress_.has_round()) {
     context_.add_event("round_resumed", fmt::format("round {} continues", progress_.round_count()));
     create_round();
-    if (!group_forecast_) forecast_.start_round(round_->get_members(), std::nullopt);
+    forecast_.start_round(round_->get_members(), std::nullopt);
     breakdown_.resume_round(round_->get_members());
     round_->resume();
   } else {
@@ -77,8 +77,6 @@ pb::Prediction SortJob::predict_time() const {
 void SortJob::create_round() {
   round_ = std::make_unique<RoundController>(context_, parameters_, progress_, breakdown_,
                                              [this] { handle_round_change(); });
-  if (progress_.round().kind() != pb::direct_round)
-    group_forecast_.emplace(context_, parameters_, progress_.round(), round_->get_members());
 }
 
 void SortJob::handle_tick() {
@@ -92,16 +90,8 @@ void SortJob::handle_tick() {
   } else if (!pre_commit_) {
     choose_next_step();
   }
-  update_forecast();
+  forecast_.update_estimate(pre_commit_.get());
   breakdown_.handle_tick();
-}
-
-void SortJob::update_forecast() {
-  if (group_forecast_) {
-    group_forecast_->update_estimate();
-  } else {
-    forecast_.update_estimate();
-  }
 }
 
 std::uint32_t SortJob::count_recovery_rounds() const {
@@ -164,7 +154,6 @@ void SortJob::end_round() {
       discarded_run_bytes_ += get_unmerged_run_bytes(members.get_progress(index), parameters_.shape.record_size);
   }
   forecast_.end_round();
-  group_forecast_.reset();
   round_.reset();
   for (const TaskId task_id : task_ids) context_.release_task(task_id);
 }
@@ -347,8 +336,8 @@ void SortJob::start_round() {
   create_round();
   breakdown_.start_round(round_->get_members(), get_breakdown_kind(progress_.round().kind()));
   round_->start(find_unfinished_ranges(progress_).ranges, admission, std::move(groups));
-  if (!group_forecast_) forecast_.start_round(round_->get_members(), admission.model);
-  update_forecast();
+  forecast_.start_round(round_->get_members(), admission.model);
+  forecast_.update_estimate();
   context_.record_progress();
   handle_round_change();
 }
@@ -454,11 +443,7 @@ void SortJob::fill_status(pb::JobStatus& status) const {
           file.replicas_size() * file.record_count() * parameters_.shape.record_size;
     }
   }
-  if (group_forecast_) {
-    group_forecast_->fill_status(status);
-  } else {
-    forecast_.fill_status(status);
-  }
+  forecast_.fill_status(status);
   breakdown_.fill_status(status);
 }
 

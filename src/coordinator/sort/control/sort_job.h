@@ -7,7 +7,6 @@
 #include "coordinator/sort/control/round_controller.h"
 #include "coordinator/sort/forecast/sort_forecast.h"
 #include "coordinator/sort/groups/bucket_holders.h"
-#include "coordinator/sort/groups/group_forecast.h"
 
 namespace pipesort::coordinator {
 
@@ -41,7 +40,6 @@ class SortJob final : public Job {
   void check_round_limit();
   void announce_round(const pb::RoundPlan& plan);
   void start_round();
-  void update_forecast();
   std::uint32_t count_recovery_rounds() const;
   void prescribe_ranges(pb::RoundPlan& plan);
 
@@ -70,8 +68,6 @@ class SortJob final : public Job {
   std::optional<double> wait_start_seconds_;
   SortForecast forecast_{context_, parameters_, progress_};
   BreakdownRecorder breakdown_{context_, parameters_, progress_};
-  // Replaces forecast_ during a round of merge groups.
-  std::optional<GroupForecast> group_forecast_;
   // The result of describe_uneven_input().
   std::string uneven_input_;
 };
