@@ -11,13 +11,14 @@ PartitionLanes::PartitionLanes(const Round& round, exchange::Exchange& exchange,
     : round_(round),
       exchange_(exchange),
       page_pool_(exchange.create_send_pool(round.settings.send_page_count, stop)),
+      compressor_(round.get_page_format(), round.get_network_bytes_per_second()),
       lanes_(round.settings.partition_thread_count) {}
 
 std::span<PartitionLane> PartitionLanes::open(const std::stop_token& stop) {
   for (PartitionLane& lane : lanes_) {
     const MutexLock lock(lane.mutex);
     sort::Partitioner::AcquirePage acquire = std::bind_front(&PartitionLanes::acquire_page, this, stop);
-    sort::Partitioner::SendPage send = std::bind_front(&exchange::Exchange::send, &exchange_);
+    sort::Partitioner::SendPage send = std::bind_front(&PartitionLanes::send_page, this);
     if (round_.spec.kind() == pb::distribution_round) {
       sort::PieceFramer& framer = lane.framer.emplace(round_.format.get_tagged_size(), acquire, send);
       acquire = std::bind_front(&sort::PieceFramer::acquire_page, &framer);
@@ -51,7 +52,13 @@ Buffer PartitionLanes::acquire_page(const std::stop_token& stop) {
   const Stopwatch stopwatch;
   Buffer page = page_pool_->acquire(stop);
   page_wait_seconds_ += stopwatch.get_seconds();
+  compressor_.record_wait(stopwatch.get_seconds());
   return page;
+}
+
+void PartitionLanes::send_page(std::uint32_t exchange_index, Buffer page) {
+  if (round_.peer_indexes[exchange_index] != round_.spec.member_index()) compressor_.prepare_page(page);
+  exchange_.send(exchange_index, std::move(page));
 }
 
 }  // namespace pipesort::worker

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "exchange/exchange.h"
+#include "record/frames/page_compression.h"
 #include "sort/buckets/piece_page.h"
 #include "sort/partition/partitioner.h"
 #include "worker/round/round.h"
@@ -42,10 +43,12 @@ class PartitionLanes {
 
  private:
   Buffer acquire_page(const std::stop_token& stop);
+  void send_page(std::uint32_t exchange_index, Buffer page);
 
   const Round& round_;
   exchange::Exchange& exchange_;
   std::shared_ptr<BufferPool> page_pool_;
+  record::PageCompressor compressor_;
   std::vector<PartitionLane> lanes_;
   std::atomic<double> page_wait_seconds_ = 0;
 };

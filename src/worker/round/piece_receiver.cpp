@@ -77,6 +77,7 @@ void PieceReceiver::store_pages(sort::BucketWriter& writer, std::size_t lane_ind
     if (pages.empty()) return;
     const Stopwatch stopwatch;
     for (Buffer& buffer : pages) {
+      record::decompress_page(round_.get_page_format(), buffer);
       const sort::PiecePage page = sort::parse_piece_page(buffer.get_bytes(), tagged_size);
       writer.add_records(lane_index, page.tagged_records);
       const std::uint64_t record_count = page.tagged_records.size() / tagged_size;

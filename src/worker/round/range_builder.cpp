@@ -148,13 +148,14 @@ void RangeBuilder::follow_progress(sort::RunStore& store, const std::stop_token&
 void RangeBuilder::receive_batches(sort::RunStore& store, const std::stop_token& stop) {
   while (true) {
     MutexLock lock(receive_mutex_);
-    const std::vector<Buffer> pages = exchange_.receive(round_.settings.batch_page_count, stop);
+    std::vector<Buffer> pages = exchange_.receive(round_.settings.batch_page_count, stop);
     if (pages.empty()) return;
     const std::uint64_t batch =
         round_.state.modify([&](RoundState& state) { return state.machine.start_batch(pages.size()); });
     lock.unlock();
     std::vector<Bytes> contents;
-    for (const Buffer& page : pages) {
+    for (Buffer& page : pages) {
+      record::decompress_page(round_.get_page_format(), page);
       contents.emplace_back(page.get_bytes());
       count_received_records(page.size() / round_.format.get_tagged_size());
     }

@@ -2,6 +2,7 @@
 
 #include "exchange/round_peers.h"
 #include "io/disk/disk_set.h"
+#include "sort/buckets/piece_page.h"
 #include "storage/files/buffers.h"
 #include "storage/files/manifest_layout.h"
 #include "util/logging.h"
@@ -127,6 +128,16 @@ void Round::bypass_bad_replica(std::size_t file_index, const storage::BadReplica
 storage::SlowDisks Round::list_slow_disks() const {
   return state.read(
       [](const RoundState& locked) { return locked.machine.get_sender().get_policy().get_advice().slow_disks(); });
+}
+
+record::PageFormat Round::get_page_format() const {
+  return {format.get_tagged_size(), spec.kind() == pb::distribution_round ? sort::kPieceTrailerSize : 0};
+}
+
+double Round::get_network_bytes_per_second() const {
+  const double link_rate = context.hardware.link_bytes_per_second();
+  const double share = spec.uplink_share_bytes_per_second();
+  return share > 0 && spec.kind() != pb::merge_round ? std::min(link_rate, share) : link_rate;
 }
 
 double Round::get_seek_seconds() const {

@@ -6,6 +6,7 @@
 
 #include "exchange/relay_topology.h"
 #include "plan/pipeline_settings.h"
+#include "record/frames/page_compression.h"
 #include "record/sort_key.h"
 #include "worker/round/holder.h"
 #include "worker/round/input_fetcher.h"
@@ -24,6 +25,11 @@ struct Round {
   std::uint64_t get_bytes_per_member() const {
     return spec.input_record_count() * spec.record_size() / spec.members().size();
   }
+  // Of the pages of its exchange.
+  record::PageFormat get_page_format() const;
+  // What the member can send to its peers: the rate of its link, or its share of the uplink. Zero if unknown.
+  double get_network_bytes_per_second() const;
+
   // The longest seek time of the worker's disks.
   double get_seek_seconds() const;
 

@@ -24,16 +24,14 @@ exchange::ExchangeOptions make_exchange_options(Round& round) {
       .receive_page_count = round.settings.receive_page_count,
       .held_page_count = round.settings.held_page_count,
       .failure_timeout = round.get_failure_timeout(),
-      .link_bytes_per_second = round.context.hardware.link_bytes_per_second(),
+      // A link that idles behind a full uplink must not earn larger grants, which would only overflow the uplink's
+      // queue.
+      .link_bytes_per_second = round.get_network_bytes_per_second(),
       .on_change = [&round](exchange::ExchangeStatus status) {
         for (std::uint32_t& index : status.unreachable_member_indexes) index = round.peer_indexes[index];
         round.state.modify([&](RoundState& state) { state.machine.apply_exchange_status(status); });
         round.context.notify();
       }};
-  // A link that idles behind a full uplink must not earn larger grants, which would only overflow the uplink's queue.
-  if (const double share = round.spec.uplink_share_bytes_per_second();
-      share > 0 && round.spec.kind() != pb::merge_round)
-    options.link_bytes_per_second = std::min(options.link_bytes_per_second, share);
   options.link_weight = get_job_weight(ScopedWorkClass::get_current().priority);
   // Incarnations identify a connection. A round in the reserve must not share those of the round that runs beside it.
   options.closes_connections = round.context.reserve_bytes > 0;
