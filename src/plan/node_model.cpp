@@ -15,6 +15,7 @@
 #include "plan/reread_plan.h"
 #include "record/sort_key.h"
 #include "sort/runs/compression_policy.h"
+#include "sort/runs/store_geometry.h"
 #include "storage/files/manifest_layout.h"
 #include "util/error.h"
 
@@ -289,9 +290,10 @@ pb::ResourceUse NodeModel::get_exchange_use(double range_bytes, bool is_compress
 pb::ResourceUse NodeModel::get_spill_use(double range_bytes) const {
   pb::ResourceUse use;
   add_writes(range_bytes * get_tagged_factor() / spill_compression_ratio_, settings_.request_bytes, use);
-  // One thread merges the batches into a run.
-  use.set_merge_threads(get_cpu_seconds(range_bytes, kMergePerByte, kMergePerRecord));
-  add_core_seconds(use.merge_threads(), use);
+  const double merge_seconds = get_cpu_seconds(range_bytes, kMergePerByte, kMergePerRecord);
+  const std::size_t spill_thread_count = sort::get_max_spill_thread_count(settings_.merge_thread_count);
+  use.set_merge_threads(merge_seconds / static_cast<double>(spill_thread_count));
+  add_core_seconds(merge_seconds, use);
   if (compression_ratio_ > 1)
     add_core_seconds(get_cpu_seconds(range_bytes, kDecompressPerByte + kCompressPerByte), use);
   return use;

@@ -11,6 +11,7 @@
 #include "sort/buckets/piece_page.h"
 #include "sort/merge/run_store.h"
 #include "sort/runs/block.h"
+#include "sort/runs/store_geometry.h"
 #include "storage/files/manifest_layout.h"
 #include "storage/parity/accumulator.h"
 #include "storage/parity/piece_rebuild.h"
@@ -40,6 +41,10 @@ constexpr std::size_t kDataBytesPerIndexByte = 1500;
 constexpr std::size_t kServiceReserveBytes = 4 * kMiB;
 constexpr std::size_t kRequestGranularity = 64 * kKiB;
 constexpr std::size_t kChunksPerRequest = 4;
+// A shorter seek is only a latency, which concurrent requests overlap. Larger requests would leave the CPU cache, and
+// would be too few for the threads; see journal/many-cores.md.
+constexpr double kMaxFlashLatencySeconds = 0.0005;
+constexpr std::size_t kMaxFlashRequestBytes = 4 * kMiB;
 // Extents are the units that get a step, and each step should get a few from every disk.
 constexpr std::size_t kMinExtentsPerDisk = 128;
 // What is read before the ranges arrive withholds nothing.
@@ -62,12 +67,14 @@ struct DiskSummary {
   double total_rate = 0;
   // Bytes that a disk transfers in the time of one seek.
   double seek_bytes = 0;
+  double max_seek_seconds = 0;
 };
 
 DiskSummary summarize_disks(const pb::NodeHardware& hardware) {
   DiskSummary summary{.count = std::max<std::size_t>(1, hardware.disks().size())};
   for (const pb::DiskRates& disk : hardware.disks()) {
     summary.total_rate += disk.read_bytes_per_second();
+    summary.max_seek_seconds = std::max(summary.max_seek_seconds, disk.seek_seconds());
     summary.seek_bytes += disk.read_bytes_per_second() * disk.seek_seconds() / static_cast<double>(summary.count);
   }
   return summary;
@@ -79,7 +86,8 @@ std::size_t choose_request_bytes(const DiskSummary& disks, std::size_t usable_by
   const double io_bytes = 3.5 * static_cast<double>(shape.bytes_per_member);
   const auto balanced_bytes =
       static_cast<std::size_t>(std::sqrt(io_bytes * disks.seek_bytes / static_cast<double>(8 * disks.count)));
-  const std::size_t max_bytes = std::min(32 * kMiB, usable_bytes / (11 * std::max<std::size_t>(disks.count, 4)));
+  const std::size_t device_bytes = disks.max_seek_seconds < kMaxFlashLatencySeconds ? kMaxFlashRequestBytes : 32 * kMiB;
+  const std::size_t max_bytes = std::min(device_bytes, usable_bytes / (11 * std::max<std::size_t>(disks.count, 4)));
   const std::size_t bytes = std::min(std::max(balanced_bytes, kMiB), max_bytes);
   return std::max({round_up(shape.record_size, kIoAlignment), round_down(bytes, kRequestGranularity),
                    storage::get_min_stripe_buffer_bytes(shape.parity_unit_bytes)});
@@ -126,6 +134,18 @@ void choose_stripes(std::size_t arena_bytes, const RoundShape& shape, PipelineSe
   settings.stripe_buffer_count =
       is_streamed ? std::min(2 * queued_count - 2, queued_count * request_bytes / settings.stripe_buffer_bytes)
                   : queued_count;
+}
+
+// Several merge threads fill different stripes at once, so each needs the buffers for its slice.
+void add_slice_stripes(std::size_t arena_bytes, const RoundShape& shape, PipelineSettings& settings) {
+  if (settings.merge_thread_count <= 2) return;
+  const std::size_t slice_record_count =
+      sort::choose_max_slice_record_count(record::SortKeyFormat(shape.record_size, {{.offset = 0, .length = 1}}),
+                                          {.memory_bytes = arena_bytes,
+                                           .batch_bytes = settings.batch_page_count * settings.page_bytes,
+                                           .merge_thread_count = settings.merge_thread_count});
+  settings.stripe_buffer_count +=
+      settings.merge_thread_count * slice_record_count * shape.record_size / settings.stripe_buffer_bytes;
 }
 
 // Every sort thread has a batch and a quarter as much heap, and one more batch is being received. With rereading, each
@@ -301,6 +321,8 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.partition_thread_count = choose_thread_count(disks.total_rate, kPartitionRate, max_thread_count / 2);
   settings.sort_thread_count = choose_thread_count(disks.total_rate, kSortRate, max_thread_count);
   settings.merge_thread_count = choose_thread_count(disks.total_rate, kMergeRate, max_thread_count / 2);
+  // Each partition thread holds a chunk, and the disks' own buffers suffice for two.
+  settings.chunk_buffers_per_disk += subtract_saturating(settings.partition_thread_count, 2) / disks.count;
   const bool has_open_pages = settings.page_bytes >= 2 * (shape.record_size + record::kOrdinalSize);
   const std::size_t open_page_count = has_open_pages ? shape.get_target_count() * settings.partition_thread_count : 0;
   settings.held_page_count =
@@ -318,6 +340,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.seek_bytes = static_cast<std::size_t>(disks.seek_bytes);
   settings.queued_write_count = std::max<std::size_t>(disks.count, 2) + 2;
   choose_stripes(arena_bytes, shape, settings);
+  add_slice_stripes(arena_bytes, shape, settings);
 
   const std::size_t chunk_buffer_bytes = storage::get_read_capacity(settings.chunk_bytes);
   const std::size_t chunk_pool_bytes = settings.chunk_buffers_per_disk * chunk_buffer_bytes;
