@@ -102,6 +102,10 @@ void RangeTable::find_tagged_members(const std::byte* tagged_records, std::span<
 template <typename GetOrdinal>
 void RangeTable::find_members(const std::byte* records, std::size_t stride, GetOrdinal get_ordinal,
                               std::span<std::uint32_t> member_indexes) const {
+  if (bounds_.empty()) {
+    std::ranges::fill(member_indexes, bucket_member_indexes_.front());
+    return;
+  }
   std::array<std::uint32_t, kMaxGroupRecordCount> searched_indexes;
   std::size_t search_count = 0;
   if (cell_member_indexes_.empty()) {
