@@ -32,7 +32,11 @@ void extend_checksums(pb::ChecksumFile& checksums, Bytes bytes, KnownCrcs block_
     const std::optional<std::uint32_t> known_crc = index < block_crcs.size() ? block_crcs[index] : std::nullopt;
     const std::uint32_t crc32c = block_offset == 0 ? 0 : checksums.last_block_crc32c();
     DualCrc crc{checksums.block_crcs(last_index) ^ crc32c, crc32c};
-    crc.add_bytes(bytes.first(size), known_crc);
+    if (known_crc && index < block_crcs.crc32c_values.size()) {
+      crc = {*known_crc, block_crcs.crc32c_values[index]};
+    } else {
+      crc.add_bytes(bytes.first(size), known_crc);
+    }
     checksums.set_block_crcs(last_index, crc.get_value());
     checksums.set_last_block_crc32c(crc.crc32c);
     checksums.set_size(checksums.size() + size);
