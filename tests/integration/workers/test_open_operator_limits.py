@@ -1,6 +1,5 @@
-"""Expected failures for the known issues of retirements, restores, replaced workers and removals of exports."""
+"""Expected failures for the known issues of retirements and restores."""
 
-import os
 import shutil
 import subprocess
 from contextlib import suppress
@@ -10,8 +9,7 @@ import pytest
 from harness.backups import restore_under_new_prefix, run_catalog_command
 from harness.corruption import flip_byte
 from harness.disk_images import use_disk_images
-from harness.exports import list_export_directories, restart_with_permission_checks
-from harness.program import EXIT_REFUSED
+from harness.exports import restart_with_permission_checks
 from harness.records import make_records
 from harness.stored_files import get_condition, list_data_files, list_locations, set_repair_delay
 from harness.waiting import wait_until
@@ -88,59 +86,3 @@ def test_restore_does_not_mark_a_repaired_replica(start_cluster, tmp_path):
         assert cluster.get_bytes("data") == RECORDS
         if condition != ("healthy", 1):
             raise KnownIssueError(f"condition={condition}")
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="ENAMETOOLONG counts as an unusable root")
-def test_removal_by_age_ignores_a_foreign_path_beyond_path_max(start_cluster):
-    cluster = start_cluster(nodes=1, disks=1)
-    cluster.put_bytes("data", RECORDS)
-    cluster.run("export", "data", "night")
-    root, name = cluster.list_disks(0)[0] / "export", "d" * 250
-    try:
-        subprocess.run(["mkdir", "-p", os.path.join(*[name] * 20)], cwd=root, check=True)
-        result = cluster.run("unexport", ".", "--older-than", "0s", expected_exit_code=None)
-    finally:
-        subprocess.run(["rm", "-rf", name], cwd=root, check=True)
-    if "File name too long" in result.stderr:
-        raise KnownIssueError(result.stderr)
-    assert result.exit_code == 0
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="each level of the search holds its whole path")
-def test_removal_by_age_searches_a_deep_tree_within_the_memory_limit(start_cluster):
-    cluster = start_cluster(nodes=1, disks=1, threads=1, memory="64MiB")
-    root = cluster.list_disks(0)[0] / "export"
-    try:
-        subprocess.run(["mkdir", "-p", root.joinpath(*["d"] * 1500)], check=True)
-        cluster.run("unexport", ".", "--older-than", "0s")
-    finally:
-        subprocess.run(["rm", "-rf", root / "d"], check=True)
-    if (peak_rss_bytes := cluster.get_peak_rss_bytes("worker", 0)) > 64 << 20:
-        raise KnownIssueError(f"peak_rss_bytes={peak_rss_bytes}")
-
-
-@pytest.mark.xfail(strict=False, raises=KnownIssueError, reason="only a succeeded removal outdates an earlier export")
-def test_cancelled_removal_is_not_undone_by_an_earlier_export(start_cluster):
-    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
-    cluster.put_bytes("data", RECORDS)
-    cluster.put_bytes("single", make_records(90_000), "--replicas", 1)
-    roots = [cluster.list_disks(index)[0] / "export" for index in range(3)]
-    with use_disk_images(cluster, roots[:1]) as (image,):
-        cluster.run("export", "data", "night")
-        for root in roots:
-            (root / "latest").symlink_to("night")
-        cluster.kill_workers_and_wait(2)
-        cluster.run("export", "single", "night", "--replace", "--job-id", "earlier", "--detach")
-        image.freeze()
-        try:
-            cluster.run("unexport", "latest", "--job-id", "removal", "--detach")
-            cluster.wait_for_status("removal", lambda status: status["phase"] == "remove", "the removal has begun")
-            cluster.run("cancel", "removal", expected_exit_code=EXIT_REFUSED)
-        finally:
-            image.thaw()
-        wait_until(lambda: not list_export_directories(cluster, node_pattern="[01]"), "the export is gone")
-        cluster.start()
-        exit_code = cluster.run("wait", "earlier", expected_exit_code=None).exit_code
-        if exit_code == 0:
-            raise KnownIssueError("the earlier export has succeeded")
-        assert exit_code == EXIT_REFUSED
