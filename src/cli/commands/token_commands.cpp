@@ -103,7 +103,7 @@ void add_create_command(Context& context, Command group) {
 
 void run_revoke(Context& context, const std::string& name) {
   net::validate_client_name(name);
-  const pb::ClientStatus status = context.get_api().revoke_client(name, 0, context.get_stop_token());
+  const pb::ClientStatus status = context.get_api().revoke_client(name, context.get_stop_token());
   if (status.role().empty()) {
     std::cerr << "pipesort: warning: no token named " << name
               << " is known; compare the name with `credentials token list`\n";

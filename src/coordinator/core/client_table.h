@@ -23,15 +23,6 @@ class ClientTable {
 
   pb::ClientList list_clients() const;
 
-  // BEGIN of the interface that the remaining callers use.
-  void stage_use(const net::ClientIdentity& client) { admit_client(client); }
-  pb::ClientStatus stage_revocation(const std::string& name, std::int64_t) { return revoke_tokens(name); }
-  void stage_catalog_loss() {}
-  bool stage_reported_revocations(const pb::Revocations&) { return false; }
-  bool is_catalog_restored() const { return false; }
-  bool has_previous_catalog() const { return true; }
-  // END of that interface.
-
  private:
   void stage_upgrade();
   bool is_valid_dated_token(const net::ClientIdentity& client) const;

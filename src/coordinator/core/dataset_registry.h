@@ -62,11 +62,6 @@ class DatasetRegistry {
   // deletes those that it can.
   void reconcile_writes(const std::string& worker, const pb::Heartbeat& heartbeat);
 
-  // BEGIN of the interface that the remaining callers use.
-  void stage_publication(pb::Manifest manifest, bool) { stage_publication(std::move(manifest)); }
-  void stage_retirement(const std::string& name, bool) { stage_retirement(name); }
-  // END of that interface.
-
  private:
   struct PendingConfirmation {
     std::unique_ptr<ReplicaConfirmation> confirmation;

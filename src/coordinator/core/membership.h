@@ -70,21 +70,6 @@ class Membership {
   void set_draining(const std::string& name, bool is_draining);
   void forget_worker(const std::string& name);
 
-  // BEGIN of the interface that the remaining callers use.
-  Membership(TermState& term, const std::vector<pb::WorkerRecord>& records, const std::vector<pb::WorkerRecord>&)
-      : Membership(term, records) {}
-  bool may_catalog_be_outdated() const { return !has_any_registration_; }
-  bool is_awaiting_confirmation() const { return false; }
-  bool find_successor_prefix(const pb::Registration&) const { return true; }
-  void require_current_prefix() const {}
-  void adopt_workers(const pb::WorkerNames&) {}
-  void stage_foreign_workers(const pb::WorkerNames&) {}
-  void announce_worker_names() {}
-  void set_replica_bad(const std::string& name, std::uint64_t file_id, bool is_bad) {
-    damage_.set_replica_bad(name, file_id, is_bad);
-  }
-  // END of that interface.
-
  private:
   struct Session {
     ConnectionId connection = 0;

@@ -21,8 +21,7 @@ HttpResponse create_token(LeaderState& state, const HttpRequest& request) {
 
 HttpResponse revoke_client(LeaderState& state, const HttpRequest& request) {
   if (!request.body.empty()) parse_json<pb::RevokeRequest>(request.body);
-  return respond_with_result(state,
-                             [&](Coordinator& leader) { return leader.revoke_client(request.path_parameter, 0); });
+  return respond_with_result(state, [&](Coordinator& leader) { return leader.revoke_client(request.path_parameter); });
 }
 
 HttpResponse list_clients(LeaderState& state, const HttpRequest& /*request*/) {

@@ -34,7 +34,8 @@ void check_stored_token(const net::ClientIdentity& client, const catalog::Catalo
 
 // The state of the nodes and the metrics must show why no worker registers, and a lease must not expire meanwhile.
 bool needs_current_catalog(const Route& route, const RoutePolicy& policy) {
-  if (route.path.starts_with("/v1/catalog")) return false;
+  // An adoption needs a ticket, as every change does.
+  if (route.path.starts_with("/v1/catalog") || route.path == "/v1/ticket") return false;
   if (route.method != "GET" && policy.role >= net::ClientRole::kWriter) return true;
   return route.path.starts_with("/v1/") && route.path != "/v1/nodes" && route.path != "/v1/coordinators" &&
          !route.path.starts_with("/v1/leases/");

@@ -15,8 +15,4 @@ namespace pipesort::coordinator {
 catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id,
                                                  std::int64_t unix_ms);
 
-// BEGIN of the interface that the remaining callers use.
-inline void commit_restored_catalog(catalog::CatalogStore&, std::uint64_t, std::int64_t, std::int64_t) {}
-// END of that interface.
-
 }  // namespace pipesort::coordinator

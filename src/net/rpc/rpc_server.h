@@ -73,12 +73,6 @@ class RpcMethod {
 // their running calls. Until it is first called, the calls of named clients wait. Does not block. Thread-safe.
 void set_listed_tokens(Transport& transport, TokenSet tokens);
 
-// BEGIN of the interface that the remaining callers use.
-inline void set_revocations(Transport& transport, int) {
-  set_listed_tokens(transport, {{"monitor", 1}, {"reader", 1}, {"writer", 1}, {"other", 1}});
-}
-// END of that interface.
-
 // Closes the connection of each caller that, for `max_check_count` calls of this function in a row, has been in the
 // middle of a payload without moving a byte. That frees the buffers of its calls. Does not block. Thread-safe.
 void close_stalled_callers(Transport& transport, int max_check_count);

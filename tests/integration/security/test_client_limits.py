@@ -26,7 +26,7 @@ def run_with_thread_limit(cluster, thread_limit, *arguments, timeout_seconds=COM
 
 
 @requires_root
-@pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired, reason="a thread pool joins its partial set")
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="a thread pool joins its partial set")
 def test_mount_ends_if_it_cannot_create_its_threads(start_cluster):
     cluster = start_cluster(nodes=1, disks=1)
     (cluster.directory / "mount").mkdir()

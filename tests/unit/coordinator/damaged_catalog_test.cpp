@@ -1,3 +1,4 @@
+#include "coordinator/core/client_table.h"
 #include "coordinator/simulation/cluster_test.h"
 #include "coordinator/store/catalog.h"
 
@@ -17,7 +18,7 @@ TEST_F(DamagedCatalogTest, EntryWithInvalidUtf8IsLoaded) {
   cluster_.stop_leader(0);
   cluster_.store.entries[make_catalog_key(kClientPrefix, client.name())] = client.SerializeAsString();
   cluster_.run_for(1);
-  const pb::ClientStatus loaded = get_leader().list_clients().clients(0);
+  const pb::ClientStatus loaded = get_leader().get_clients().list_clients().clients(0);
   EXPECT_EQ(loaded.read_prefixes(0), "\uFFFDquipe-");
   EXPECT_EQ(loaded.revoked_unix_ms(), 7);
 }
