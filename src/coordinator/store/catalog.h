@@ -16,7 +16,6 @@ inline constexpr const char* kCatalogHeaderKey = "header";
 inline constexpr const char* kExportJobsKey = "exports";
 inline constexpr std::string_view kExportPrefix = "export/";
 inline constexpr std::string_view kWorkerPrefix = "worker/";
-inline constexpr std::string_view kRemovedWorkerPrefix = "removed_worker/";
 inline constexpr std::string_view kJobPrefix = "job/";
 inline constexpr std::string_view kJobDetailPrefix = "job_detail/";
 inline constexpr std::string_view kSortPrefix = "sort/";
