@@ -56,3 +56,23 @@ provisional, and a restore undoes it too.
 
 A mounted object store used to fail after two minutes with "Illegal seek". `prepare` now writes two bytes in descending order, and creates
 the link, so such a root is refused before any record is read.
+
+## Results
+
+Four workers with two disks each, on tmpfs, on a machine under a load of 60 to 110 on 32 cores. The figures are the jobs' own elapsed
+seconds in three alternating runs. Release 0.5.0 was built with `-O2`, and the new code with `-O1`. The noise exceeds every difference.
+
+| Dataset | Job | 0.5.0 | Generations |
+| --- | --- | --- | --- |
+| 100 kB | `export` | 0.08, 0.07, 0.08 | 0.05, 0.05, 0.09 |
+| | `export --replace` | 0.07, 0.06, 0.07 | 0.09, 0.05, 0.11 |
+| 1 GB | `export` | 0.40, 0.29, 0.40 | 0.54, 0.24, 0.66 |
+| | `export --replace` | 0.33, 0.23, 0.28 | 0.31, 0.23, 1.18 |
+| | `unexport` | 0.09, 0.12, 0.09 | 0.12, 0.11, 0.13 |
+| 4,000 files | `export` | 0.80, 1.35, 0.95 | 0.76, 0.95, 1.58 |
+| 500 exports in one directory, one run | `unexport --older-than 0s` | 1.09 | 1.07 |
+
+The guess that this would delete 1,800 lines was wrong. The files with "export" in their names went from 3,162 lines to about 2,860. The
+ledger, the identities and the backups are gone, but that guess had also dropped what the manual promises: that a user's files survive, that
+a renamed export stays, that plain exports can be replaced and rolled back, and that a repeated job notices a damaged file. The gain is that
+no deletion depends on a timestamp or a peer any more. Eleven known issues have ended.

@@ -23,7 +23,6 @@ class ExportRegistry {
   const pb::ExportGeneration* find_generation(const pb::FoundExport& found) const;
   // Returns the IDs in the paths of the generations that may be deleted. Their files must not be imported.
   std::set<std::uint64_t> list_changing_export_ids() const;
-  void handle_registration(const std::string& /*worker*/) {}
   // Returns why the export of a succeeded job no longer holds, as far as the catalog knows.
   std::optional<std::string> find_outdated_reason(const std::string& client, const std::string& requested_job_id,
                                                   const std::string& directory) const;
