@@ -76,9 +76,6 @@ class ApiClient {
                                 const std::stop_token& stop = {});
   pb::ClientList list_clients(const std::stop_token& stop = {});
   pb::ClientStatus revoke_client(const std::string& name, const std::stop_token& stop = {});
-  pb::ClientStatus revoke_client(const std::string& name, std::int64_t /*unix_ms*/, const std::stop_token& stop) {
-    return revoke_client(name, stop);
-  }
 
  private:
   std::unique_ptr<LeaderConnection> connection_;

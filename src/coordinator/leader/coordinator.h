@@ -109,7 +109,6 @@ class Coordinator {
   CatalogLineage& get_lineage();
   // Revokes the tokens with `name`, and cancels their unfinished uploads.
   pb::ClientStatus revoke_client(const std::string& name);
-  pb::ClientStatus revoke_client(const std::string& name, std::int64_t /*unix_ms*/) { return revoke_client(name); }
 
  private:
   struct State;
