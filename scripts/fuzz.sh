@@ -28,7 +28,7 @@ compile_source() {
 }
 
 run_fuzzer() {
-  local name libraries=(-lprotobuf -lspdlog -lfmt -lssl -lcrypto -lisal -lz -ltomlplusplus -llz4 -lhwy_contrib -lhwy)
+  local name libraries=(-lprotobuf -lspdlog -lfmt -lssl -lcrypto -lisal -lz -ltomlplusplus -lhwy_contrib -lhwy)
   # Batched objects define the parsers again. The instrumented definitions come first, and the linker keeps those.
   libraries+=(-lzstd -lz "-Wl,--allow-multiple-definition")
   name=$(basename "$1" _fuzzer.cpp)
