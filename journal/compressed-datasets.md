@@ -1,0 +1,83 @@
+# Compression from end to end
+
+**Problem.** Sorts wait for disks and uplinks, and card transactions compress well, but only runs were compressed, with LZ4. On such records Spark with
+compressed input and output was as fast as release 0.5.0.
+
+All figures are from one 32-core machine that other builds and tests kept at a load of 25 to 130. Each is one run.
+
+## The codec
+
+20 MB of each kind of record, 100 bytes each, in frames of 640 records, on one core. Ratios include the index. *Transactions* came from the program
+that the distribution `transactions` imitates. *Encrypted* has 48 random bytes in each. *CSV* is lines that are padded to 100 bytes.
+
+| Layout and codec | Unsorted | Sorted | Encrypted | As text | CSV | MB/s on unsorted: encode, decode |
+| --- | --- | --- | --- | --- | --- | --- |
+| Rows, LZ4 | 1.64 | 1.87 | 1.10 | 1.57 | 1.49 | 449, 2,517 |
+| Columns, LZ4 | 1.82 | 1.90 | 1.20 | 1.73 | 1.52 | 564, 2,211 |
+| Rows, zstd -1 | 1.77 | 2.02 | | | | 393, 1,796 |
+| Rows, zstd 1 | 2.25 | 2.65 | 1.20 | 2.69 | 2.46 | 326, 1,403 |
+| Rows, zstd 3 | 2.25 | 2.68 | | | | 186, 1,119 |
+| Columns, zstd 1 | 2.29 | 2.50 | 1.15 | 2.85 | 2.46 | 618, 1,341 |
+| Columns, zstd 3 | 2.30 | 2.56 | | | | 255, 1,023 |
+| Random and constant columns apart, the rest as rows, zstd 1 | 2.63 | 2.82 | 1.35 | 2.87 | 2.68 | 415, 1,740 |
+| Columns in 2 classes, zstd 1 | 2.49 | 2.68 | 1.34 | 2.85 | 2.45 | 603, 1,870 |
+| Columns in 3 classes | 2.59 | 2.79 | 1.35 | 3.00 | 2.53 | 551, 1,772 |
+| **Columns in 4 classes** | **2.68** | **2.92** | **1.36** | **3.14** | 2.53 | 688, 1,787 |
+
+- No ordinary layout brought unsorted transactions to the goal of 42% of their size. zstd has one Huffman table for a block, and the random bytes of a token
+  spoil it for the digits. So columns are grouped by the number of distinct values among 64 of their bytes, and each group is compressed alone.
+- I expected to keep LZ4 for workers with little CPU. It encodes no faster here, so it is gone, also from the runs.
+- Frames of 256 records lose 2 to 3% against 640, and 1,280 gain 1%. A minimum match of 7 loses 1%.
+- Rows stay as a second encoding, because columns cannot find a long value that repeats, such as a merchant's name. One frame in 64 tries both. The choice
+  depends on the frame's number alone, so that each holder of a generated file gets the same bytes, whatever its buffers and threads.
+- Random records pass the rows encoder at 4 GB/s, and are not decoded.
+
+## The file
+
+A frame has no header with sizes. The index has them, and a frame that is as large as its records is plain. So stored bytes never exceed their records'
+buffer, frames are compressed in place, and a reader of incompressible records reads only the records that it needs.
+
+The index has fixed entries, so a reader fetches the slice for its range. `PartitionReader` does that for 512 MiB of records at a time, one window ahead:
+the whole indexes of a partition of 250 GB would take 40 MB for each of up to 64 streams. A sort loads whole indexes, each with one read that its own CRC
+verifies, so that the disk's callback can start the waiting reads. The price is a fourth read for a lookup.
+
+A first design chose a frame size that divides the stripe. A stripe of odd records can have a prime count, which would have given frames of one record, so the
+compressor carries the rest of a stripe over to the file's next one.
+
+Parity units are cut from the stored bytes, so each open file keeps up to a unit. Holding a stripe buffer for that could starve the merge. It is on the
+heap instead, and the sort gives up as much of its stripe pool.
+
+The proof ends at the CRCs of the plain blocks. The compressor decodes each frame, and combines the CRCs of what it has decoded, of the frames, and of the
+bytes that it returns. Both chains must agree when the file ends.
+
+Another version of zstd may give other bytes. `generate` therefore keeps only the replicas that equal the first, and an import that copies a file again gives
+it a new ID, since the parity of the first attempt may exist.
+
+## The exchange
+
+A page is compressed in place, and its size tells it from a plain one, so the exchange itself is unchanged. Two signals decide, and each alone is wrong:
+
+- *The sender has waited for pages.* That also happens when the receivers are short of CPU, and every worker is both.
+- *The network is at least 70% busy.* A worker with barely enough CPU for its link would then fall to that rate.
+
+So both must hold, and a second of waiting buys 16 seconds of compression. Grants still count pages, so a window holds fewer bytes. That was not measured on
+links with a long round trip.
+
+## What each change gains
+
+`bench/scenario_benchmark.py --distribution transactions --protection "--parity --compress"`, against `--distribution uniform --protection=--parity`: 16
+workers with emulated disks and links, in seconds. "3.9 times" adds `--input-mb 117 --memory-mb 90`, and "uplinks" `--racks 8`. Every output was verified.
+
+| | 1.6 times the memory | 3.9 times | 1.6 times, uplinks |
+| --- | --- | --- | --- |
+| Incompressible records | 61.8 | 85.3 | 87.1 |
+| Compressed input, output and parity | 25.7 | 41.2 | 56.3 |
+| Also runs as frames, and a compressed exchange | | 32.3 | 32.2 |
+
+The last two changes were measured together. At 3.9 times, spills fell from 0.33 to 0.22 of the input, and rereads by half. Behind uplinks, the links
+carried 0.75 instead of 1.36 bytes for each input byte, and the exchange took 15.9 instead of 39.1 s.
+
+## Not built
+
+- Stored frames stay compressed when the CPU is the limit. Storing them plain would make a dataset's size depend on the load, and holders disagree.
+- The planner does not know the ratio. It reserves space for plain records, which is safe, and predicts their time.
