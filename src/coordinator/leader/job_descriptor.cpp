@@ -88,7 +88,7 @@ JobDescriptor describe_export_job(const pb::ExportRequest& request, bool retries
   if (request.replace() || retries) job.exclusive_resources |= kExportedFilesResource;
   // A running export would exclude other exports and imports.
   job.waits_for_input_in_queue = true;
-  job.checks_own_files = retries;
+  job.checks_own_files = true;
   job.find_outdated_reason = [](const ClusterState& cluster, const pb::JobRecord& succeeded, const pb::JobRequest&) {
     const pb::JobStatus& status = succeeded.status();
     return cluster.exports.find_outdated_reason(status.owner(), status.job_id(),

@@ -155,10 +155,12 @@ bool JobQueue::is_success_current(const pb::JobRecord& succeeded, const pb::JobR
   // Only an attempt can inspect files, or wait to see whether an unfinished job replaces an input.
   const RequestNames names = get_request_names(succeeded.status().request());
   const auto is_pending = [&](const std::string& name) { return writers.find_required_job(name, names) != nullptr; };
-  // A result outlives the removal of its input, without which no attempt can run.
-  const auto is_removed = [&](const std::string& name) { return !cluster_.datasets.has_name(name); };
+  // A result outlives the loss of its input, without which no attempt can run.
+  const auto is_lost = [&](const std::string& name) {
+    return !cluster_.datasets.has_name(name) || is_unavailable(cluster_, name);
+  };
   return std::ranges::none_of(names.inputs, is_pending) &&
-         (!describe_job(request).checks_own_files || std::ranges::any_of(names.inputs, is_removed));
+         (!describe_job(request).checks_own_files || std::ranges::any_of(names.inputs, is_lost));
 }
 
 const pb::JobRecord* JobQueue::find_answering_attempt(const JobAttempts& attempts, const pb::JobRequest& request,

@@ -9,10 +9,6 @@
 namespace pipesort::coordinator {
 namespace {
 
-bool is_unavailable(const ClusterState& cluster, const std::string& name) {
-  return cluster.datasets.get_by_name(name)->get_condition(cluster.membership).health == pb::DatasetStatus::unavailable;
-}
-
 // A result outlives the removal of its input, unless that had been replaced before.
 bool is_input_replaced(const ClusterState& cluster, const pb::JobRecord& job, const std::string& name) {
   const auto is_other_generation = [&](std::uint64_t dataset_id) {
@@ -27,6 +23,10 @@ bool is_input_replaced(const ClusterState& cluster, const pb::JobRecord& job, co
 }
 
 }  // namespace
+
+bool is_unavailable(const ClusterState& cluster, const std::string& name) {
+  return cluster.datasets.get_by_name(name)->get_condition(cluster.membership).health == pb::DatasetStatus::unavailable;
+}
 
 std::optional<std::string> find_outdated_reason(const ClusterState& cluster, const pb::JobRecord& succeeded,
                                                 const pb::JobRequest& request) {

@@ -8,6 +8,9 @@
 // Decides from the catalog whether the success of an attempt still answers a repeated request.
 namespace pipesort::coordinator {
 
+// The dataset `name` must exist.
+bool is_unavailable(const ClusterState& cluster, const std::string& name);
+
 // Returns why the result of `succeeded` is outdated, or nothing. `request` repeats that job.
 std::optional<std::string> find_outdated_reason(const ClusterState& cluster, const pb::JobRecord& succeeded,
                                                 const pb::JobRequest& request);

@@ -28,7 +28,7 @@ class Job:
         """Returns which of the job's results has answered, counting from 1."""
         status = self.cluster.run_json(*self.arguments, *arguments, **wait_options)
         assert status["job_id"] == self.job_id
-        if not status["is_unchanged"] and "export_unchanged" not in status["counters"]:
+        if not status["is_unchanged"]:
             self.writing_attempts.add(status["attempt"])
         return sum(attempt <= status["attempt"] for attempt in self.writing_attempts)
 
@@ -206,8 +206,13 @@ def test_damaged_export_is_written_again(cluster, damage):
         path.unlink()
     else:
         os.truncate(path, 100)
-    assert job.run("--retry-failed") == 2
+    job.assert_outdated("exported records")
     assert_same_records(read_export(list_export_directories(cluster)), RECORDS)
+
+
+def test_repeated_replacement_keeps_its_export(cluster):
+    cluster.put_bytes("data", RECORDS)
+    start_job(cluster, "export", "data", "night", "--replace")
 
 
 def test_client_that_attaches_to_a_job_with_an_outdated_input_runs_it_again(start_cluster):
