@@ -27,10 +27,11 @@ merge's guard against duplicates. Each leaked into the others.
 
 ## Freshness
 
-Whether a sort, a verification, a put or an export is outdated follows from the catalog. For imported input that is what
+Whether a sort, a verification or a put is outdated follows from the catalog. For imported input that is what
 the periodic check of imported files has recorded, which a repeated submission triggers.
 
-A repeated import is an attempt that lists its files, and keeps the dataset if they are unchanged. That had a consequence
+A repeated import is an attempt that lists its files, and keeps the dataset if they are unchanged. A repeated
+export does the same with the files that it has written. That had a consequence
 which the plan had missed. While it lists, it is an unfinished writer of its dataset, and such a writer outdated every
 reader. Two overlapping runs of the nightly script would have sorted the night again. Ignoring a listing import was no
 way out, because after `import --detach` the sort would have reported a stale success. So a repetition behind a writer of
@@ -58,3 +59,21 @@ ways, and now simply import again.
 A ticket cannot be replaced while its request is running, or that request could still overtake the retry. This replaces
 the `SO_LINGER` setting that kept the kernel from retransmitting a request after its timeout. A change costs one more
 request. The allocations and the commit of a `put` need no ticket, because they name their attempt.
+
+## Measurements
+
+Wall time of a repeated command in ms, measured on two local clusters of three workers with TLS on tmpfs, alternately, nine
+times each: the median and the range. The machine had a load of about 70 on 32 cores, and the new program was built with
+`-O1`. Release 0.5.0 had run the first attempts on both clusters, and the new program kept all of their datasets.
+
+| Repeated command | Release 0.5.0 | New |
+| --- | --- | --- |
+| `nodes undrain`, which adds only the ticket | 35 (28 to 43) | 49 (35 to 72) |
+| `sort` | 46 (33 to 83) | 56 (47 to 81) |
+| `import` of 6 files | 48 (36 to 72) | 72 (62 to 101) |
+| `import --parity` of 6 files | 45 (36 to 53) | 76 (66 to 106) |
+| `import --parity` of 20,000 files | 1,459 (1,325 to 1,709) | 1,698 (1,478 to 1,880) |
+
+So the ticket costs about one TLS handshake, and an attempt about as much again. The change removed 1,189 lines of source
+and added 1,132, far from the planned saving of 1,000. Tickets, references and the comparison of a copy's files, which the
+plan would have dropped, account for most of the difference.
