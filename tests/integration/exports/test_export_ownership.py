@@ -210,8 +210,8 @@ def test_copy_of_an_export_is_removed_only_by_the_workers_that_find_it(cluster):
 def test_cancelled_retry_keeps_the_confirmed_export(cluster):
     cluster.run(*RETRY)
     cluster.put_bytes("data", NEW_RECORDS, "--replace")
-    submit_blocked_export(cluster, "job.2", *RETRY)
-    cancel_export(cluster, "job.2")
+    submit_blocked_export(cluster, "job", *RETRY)
+    cancel_export(cluster, "job")
     assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
 
 
@@ -262,7 +262,7 @@ def test_retry_waits_for_a_running_import_of_its_files(start_cluster):
     assert cluster.run_json(*RETRY, "--detach")["state"] == "queued"
     cluster.resume("worker", 1)
     cluster.run("wait", "import")
-    assert "imported file" in cluster.run("wait", "job.2", expected_exit_code=EXIT_REFUSED).stderr
+    assert "imported file" in cluster.run("wait", "job", expected_exit_code=EXIT_REFUSED).stderr
     assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
 
 

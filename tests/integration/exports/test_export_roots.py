@@ -101,10 +101,10 @@ def test_old_files_do_not_return_after_a_power_loss_during_a_retry(start_cluster
         cluster.run(*retry)
         cluster.run("nodes", "drain", "worker-0")
         cluster.put_bytes("data", NEW_RECORDS, "--replace")
-        submit_blocked_export(cluster, "job.2", *retry)
+        submit_blocked_export(cluster, "job", *retry)
         cut_power(cluster, image)
         cluster.throttle_workers("1GB/s")
-        cluster.run("wait", "job.2")
+        cluster.run("wait", "job")
         wait_for_export(cluster, NEW_RECORDS)
 
 
