@@ -72,7 +72,7 @@ def test_every_json_response_matches_its_schema(cluster, api):
     call("POST", "/v1/jobs", document={"job_id": "empty", "put": {"name": "empty", "record_size": 100}})
     call("POST", "/v1/jobs/{job_id}/commit", "empty", {})
     assert call("GET", "/v1/jobs/{job_id}", "empty", query="?wait_seconds=60")["state"] == "succeeded"
-    for path in ["/v1/jobs", "/v1/datasets", "/v1/nodes", "/v1/coordinators", "/healthz", "/readyz"]:
+    for path in ["/v1/jobs", "/v1/datasets", "/v1/nodes", "/v1/coordinators", "/v1/ticket", "/healthz", "/readyz"]:
         call("GET", path)
     for name in ["input", "output"]:
         call("GET", "/v1/datasets/{name}/manifest", name)
