@@ -33,7 +33,12 @@ void add_filter_options(Command command, pb::RecordFilter& filter) {
                      });
   command.add_option("--omit-keys-from", "KEYS",
                      "Drop the records of the keys in this file: one on each line, with tabs between fields",
-                     [&filter](const std::string& path) { filter.set_omitted_keys(read_keys_file(path)); });
+                     [&filter](const std::string& path) {
+                       filter.set_omitted_keys(read_keys_file(path));
+                       // A failed export leaves such a file, but so does a day without requests.
+                       if (filter.omitted_keys().empty())
+                         std::cerr << "pipesort: warning: --omit-keys-from: the file is empty\n";
+                     });
   command
       .add_option("--fields", "FIELD,...", "Keep only these fields, in this order",
                   [&filter](const std::string& list) { add_field_names(list, filter); })

@@ -109,7 +109,7 @@ class Downloader {
         output_(output),
         sink_(sink) {}
 
-  void download(std::vector<FoundRecords> selection, bool is_whole, const std::stop_token& stop) {
+  void download(std::span<FoundRecords> selection, bool is_whole, const std::stop_token& stop) {
     const pb::DatasetHeader& header = manifest_.header();
     for (auto& [range, content] : selection) {
       ranges_.push_back(range);
@@ -301,7 +301,7 @@ DownloadResult download_dataset(ApiClient& api, net::Transport& transport, const
     } else {
       const bool needs_sink = !output->is_seekable() || stages.changes_records();
       Downloader(transfer, group, *output, needs_sink ? &stages.get_sink() : nullptr)
-          .download(std::move(selections.front()), selects_all_records(options), work_stop);
+          .download(selections.front(), selects_all_records(options), work_stop);
     }
     stages.get_sink().finish();
   };

@@ -25,12 +25,12 @@ std::vector<KeyRange> resolve_ranges(const pb::DatasetHeader& header, const Down
     throw InvalidInputError("--keys-from excludes --equals, --prefix, --from, --to, --from-key and --to-key");
   }
   std::vector<KeyRange> ranges;
-  for (const auto& [line_number, line] : lines) {
+  for (const KeyLine& line : lines) {
     try {
-      ranges.emplace_back(header, KeyQuery{.equal_values = record::split_key_values(line, header.key_size()),
+      ranges.emplace_back(header, KeyQuery{.equal_values = record::split_key_values(line.text, header.key_size()),
                                            .is_hex = options.query.is_hex});
     } catch (const InvalidInputError& error) {
-      throw InvalidInputError("--keys-from: line {}: {}", line_number, error.what());
+      record::refuse_invalid_line(kKeysOption, line, header.key_size(), error.what());
     }
   }
   return ranges;
@@ -57,6 +57,55 @@ void sort_and_remove_nested(std::vector<FoundRecords>& selection) {
   });
 }
 
+// Collects the records of key ranges from all datasets. Thread-safe.
+class RangeCollector {
+ public:
+  // Each search uses up to `thread_count` threads.
+  RangeCollector(std::span<const int> partition_counts, std::optional<std::uint32_t> partition_index,
+                 std::size_t thread_count)
+      : partition_counts_(partition_counts),
+        partition_index_(partition_index),
+        thread_count_(thread_count),
+        selections_(partition_counts.size()) {}
+
+  // Returns whether `range` has records. A probe does not collect them.
+  bool search_range(KeySearches& searches, const KeyRange& range, bool is_probe, const std::stop_token& stop) {
+    std::atomic<bool> has_records = false;
+    const auto search_dataset = [&](std::size_t dataset_index, const std::stop_token& thread_stop) {
+      for (int index = 0; index < partition_counts_[dataset_index] && !(is_probe && has_records); ++index) {
+        if (partition_index_ && std::cmp_not_equal(index, *partition_index_)) continue;
+        FoundRecords found = searches[dataset_index].find_records(range, index, thread_stop);
+        if (found.range.record_count == 0) continue;
+        has_records = true;
+        if (!is_probe) add_records(dataset_index, std::move(found));
+      }
+    };
+    searches.size() == 1 ? search_dataset(0, stop)
+                         : run_in_parallel(searches.size(), thread_count_, search_dataset, stop);
+    return has_records;
+  }
+
+  std::vector<std::vector<FoundRecords>> take_selections() {
+    const MutexLock lock(mutex_);
+    std::ranges::for_each(selections_, sort_and_remove_nested);
+    return std::move(selections_);
+  }
+
+ private:
+  void add_records(std::size_t dataset_index, FoundRecords found) {
+    const MutexLock lock(mutex_);
+    held_bytes_ += found.content.size();
+    selections_[dataset_index].push_back(held_bytes_ <= kMaxHeldBytes ? std::move(found) : FoundRecords{found.range});
+  }
+
+  const std::span<const int> partition_counts_;
+  const std::optional<std::uint32_t> partition_index_;
+  const std::size_t thread_count_;
+  Mutex mutex_;
+  std::vector<std::vector<FoundRecords>> selections_ GUARDED_BY(mutex_);
+  std::size_t held_bytes_ GUARDED_BY(mutex_) = 0;
+};
+
 }  // namespace
 
 std::vector<std::vector<FoundRecords>> select_records(const pb::DatasetHeader& header,
@@ -71,42 +120,17 @@ std::vector<std::vector<FoundRecords>> select_records(const pb::DatasetHeader& h
       options.key_lines ? record::split_key_lines(kKeysOption, *options.key_lines) : std::vector<KeyLine>();
   const std::vector<KeyRange> ranges = resolve_ranges(header, options, lines);
   const std::vector<record::KeyField> fields = record::convert_key_fields(header.key());
-  std::vector<std::vector<FoundRecords>> selections(partition_counts.size());
-  std::size_t held_bytes = 0;
+  const std::size_t thread_count = std::min(kSearchThreadCount, ranges.size());
+  RangeCollector collector(partition_counts, options.partition_index,
+                           kSearchThreadCount / std::max<std::size_t>(thread_count, 1));
   std::set<std::size_t> unmatched_line_numbers;
   Mutex mutex;
-  const auto search_dataset = [&](KeySearch& search, std::size_t dataset_index, const KeyRange& range, bool is_probe,
-                                  const std::stop_token& thread_stop) {
-    bool has_records = false;
-    for (int index = 0; index < partition_counts[dataset_index]; ++index) {
-      if (options.partition_index && std::cmp_not_equal(index, *options.partition_index)) continue;
-      FoundRecords found = search.find_records(range, index, thread_stop);
-      if (found.range.record_count == 0) continue;
-      if (is_probe) return true;
-      const MutexLock lock(mutex);
-      held_bytes += found.content.size();
-      selections[dataset_index].push_back(held_bytes <= kMaxHeldBytes ? std::move(found) : FoundRecords{found.range});
-      has_records = true;
-    }
-    return has_records;
-  };
-  const std::size_t thread_count = std::min(kSearchThreadCount, ranges.size());
-  const auto search_range = [&](KeySearches& searches, const KeyRange& range, bool is_probe,
-                                const std::stop_token& thread_stop) -> bool {
-    if (searches.size() == 1) return search_dataset(searches.front(), 0, range, is_probe, thread_stop);
-    std::atomic<bool> has_records = false;
-    const auto search_index = [&](std::size_t index, const std::stop_token& dataset_stop) {
-      if (search_dataset(searches[index], index, range, is_probe, dataset_stop)) has_records = true;
-    };
-    run_in_parallel(searches.size(), kSearchThreadCount / thread_count, search_index, thread_stop);
-    return has_records;
-  };
   // Concurrent searches are far apart in the list, so that they use different disks even if it is sorted.
   const std::size_t distance = divide_rounding_up(ranges.size(), kSearchThreadCount);
   const auto search_position = [&](KeySearches& search, std::size_t position, const std::stop_token& thread_stop) {
     const std::size_t index = position % thread_count * distance + position / thread_count;
     if (index >= ranges.size()) return;
-    const bool has_records = search_range(search, ranges[index], /*is_probe=*/false, thread_stop);
+    const bool has_records = collector.search_range(search, ranges[index], /*is_probe=*/false, thread_stop);
     if (lines.empty()) return;
     if (has_records) return record::check_matched_line(kKeysOption, lines[index]);
     {
@@ -116,7 +140,7 @@ std::vector<std::vector<FoundRecords>> select_records(const pb::DatasetHeader& h
     if (options.query.is_hex) return;
     record::check_unmatched_line(kKeysOption, lines[index], fields, [&](const std::vector<std::string>& values) {
       const std::optional<KeyRange> range = try_resolve_range(header, values);
-      return range && search_range(search, *range, /*is_probe=*/true, thread_stop);
+      return range && collector.search_range(search, *range, /*is_probe=*/true, thread_stop);
     });
   };
   // A key whose search has failed midway adds some of its ranges twice, which sort_and_remove_nested() undoes.
@@ -136,6 +160,7 @@ std::vector<std::vector<FoundRecords>> select_records(const pb::DatasetHeader& h
     run_in_parallel(is_searched.size() - first_position, thread_count, search_offset, stop);
   };
   run_search(search_pending_positions, first_pending_position);
+  std::vector<std::vector<FoundRecords>> selections = collector.take_selections();
   if (std::ranges::all_of(selections, std::ranges::empty))
     record::check_unmatched_file(kKeysOption, lines, header.key_size());
   if (!unmatched_line_numbers.empty() && options.on_unmatched_keys) {
@@ -143,7 +168,6 @@ std::vector<std::vector<FoundRecords>> select_records(const pb::DatasetHeader& h
                                .key_count = lines.size(),
                                .first_line_number = *unmatched_line_numbers.begin()});
   }
-  std::ranges::for_each(selections, sort_and_remove_nested);
   return selections;
 }
 

@@ -16,6 +16,12 @@ namespace {
 
 bool is_blank_line(const KeyLine& line) { return line.text.find_first_not_of(" \t") == std::string::npos; }
 
+void refuse_invalid_line(std::string_view option, const KeyLine& line, int field_count, std::string_view message) {
+  const std::optional<std::string_view> cause = find_stray_characters(line.text, field_count);
+  throw InvalidInputError("{}: line {}: {}{}{}", option, line.number, message, cause ? "; the line has " : "",
+                          cause.value_or(""));
+}
+
 void check_matched_line(std::string_view option, const KeyLine& line) {
   if (!is_blank_line(line)) return;
   throw InvalidInputError(

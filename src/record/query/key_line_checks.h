@@ -21,6 +21,9 @@ using KeyProbe = std::function<bool(const std::vector<std::string>& values)>;
 
 bool is_blank_line(const KeyLine& line);
 
+// For a line whose values do not suit the key, for the reason in `message`.
+[[noreturn]] void refuse_invalid_line(std::string_view option, const KeyLine& line, int field_count,
+                                      std::string_view message);
 void check_matched_line(std::string_view option, const KeyLine& line);
 void check_unmatched_line(std::string_view option, const KeyLine& line, const std::vector<KeyField>& fields,
                           const KeyProbe& has_records);

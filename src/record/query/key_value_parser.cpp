@@ -24,6 +24,7 @@ KeyValue KeyValueParser::parse(std::size_t field_index, const std::string& text,
   }
   if (field.is_text()) {
     std::string bytes = encoding_->encode(text);
+    while (bytes.size() > field.length && bytes.back() == encoding_->get_blank()) bytes.pop_back();
     if (!may_be_prefix) bytes.append(subtract_saturating(field.length, bytes.size()), encoding_->get_blank());
     return parse_raw(field_index, std::move(bytes));
   }

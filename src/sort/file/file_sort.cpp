@@ -93,14 +93,48 @@ void validate_tallies(const record::Tally& input, const OutputSummary& summary) 
                    output.record_count, output.format_checksum(), input.record_count, input.format_checksum());
 }
 
+record::SortKeyFormat make_output_format(const FileSortOptions& options) {
+  if (options.filter == nullptr) return {options.record_size, options.key};
+  return {options.filter->get_output_schema().record_size(), options.filter->project_key()};
+}
+
+// `record_count` is that of the input, and 0 if it is unknown.
+MemoryPlan plan_input_memory(const FileSortOptions& options, const record::SortKeyFormat& format,
+                             std::uint64_t record_count) {
+  if (options.filter == nullptr) return plan_memory(options, format, record_count);
+  MemoryPlan plan = plan_memory(options, format, /*record_count=*/0);
+  // The store does not compress what is known to fit in its memory.
+  const std::uint64_t max_bytes = record_count * format.get_tagged_size();
+  if (max_bytes < plan.store.memory_bytes) plan.store.expected_bytes = max_bytes;
+  return plan;
+}
+
+// Runs the second pass, and proves its output against the `tally` of the first.
+FileSortResult merge_output(RunStore& store, FileScanner& scanner, OutputSink& output, pb::UniqueMode unique,
+                            const record::FilterTally& tally, const std::stop_token& stop) {
+  MergeResult result;
+  std::uint64_t reread_bytes = 0;
+  ThreadGroup threads(stop);
+  threads.spawn("merge", [&](const std::stop_token& thread_stop) {
+    result = store.merge(output, /*extra_memory_bytes=*/0, thread_stop, {unique});
+  });
+  threads.spawn("reread", [&](const std::stop_token& thread_stop) { reread_bytes = scanner.rescan(thread_stop); });
+  threads.join();
+  const OutputSummary& summary = result.outputs.front();
+  validate_tallies(tally.projected, summary);
+  return {.tally = summary.tally,
+          .run_count = result.run_count,
+          .spilled_bytes = result.spilled_bytes,
+          .reread_bytes = reread_bytes,
+          .dropped_record_count = tally.dropped.record_count + summary.dropped.tally().record_count()};
+}
+
 }  // namespace
 
 FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& stop) try {
   const Stopwatch stopwatch;
   const record::RecordFilter* const filter = options.filter;
-  const record::SortKeyFormat format =
-      filter != nullptr ? record::SortKeyFormat(filter->get_output_schema().record_size(), filter->project_key())
-                        : record::SortKeyFormat(options.record_size, options.key);
+  const record::SortKeyFormat format = make_output_format(options);
   const std::size_t record_size = format.get_record_size();
   validate_options(options);
   FileTargets targets = resolve_file_targets(options.input_paths, options.output_path, options.temp_directories);
@@ -109,10 +143,7 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   // As with a stream, the size of a filtered input is known only after the scan.
   const bool has_record_count = input.get_record_count() && filter == nullptr;
   const std::uint64_t record_count = has_record_count ? input.get_record_count().value_or(0) : 0;
-  MemoryPlan plan = plan_memory(options, format, record_count);
-  // The store does not compress what is known to fit in its memory.
-  const std::uint64_t max_bytes = input.get_record_count().value_or(0) * format.get_tagged_size();
-  if (filter != nullptr && max_bytes < plan.store.memory_bytes) plan.store.expected_bytes = max_bytes;
+  const MemoryPlan plan = plan_input_memory(options, format, input.get_record_count().value_or(0));
 
   // Input and output have a request queue of their own, which the runs do not share.
   const bool is_stream = static_cast<bool>(targets.output_stream);
@@ -167,23 +198,11 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
     output = create_output(tally.projected.record_count);
   }
   progress.set_output_size(tally.projected.record_count);
-  MergeResult result;
-  std::uint64_t reread_bytes = 0;
-  ThreadGroup threads(stop);
-  threads.spawn("merge", [&](const std::stop_token& thread_stop) {
-    result = store.merge(*output, /*extra_memory_bytes=*/0, thread_stop, {options.unique});
-  });
-  threads.spawn("reread", [&](const std::stop_token& thread_stop) { reread_bytes = scanner.rescan(thread_stop); });
-  threads.join();
-  validate_tallies(tally.projected, result.outputs.front());
+  FileSortResult result = merge_output(store, scanner, *output, options.unique, tally, stop);
   if (output_file) output_file->commit(options.may_replace_output, stop);
-  return {.tally = result.outputs.front().tally,
-          .run_count = result.run_count,
-          .spilled_bytes = result.spilled_bytes,
-          .reread_bytes = reread_bytes,
-          .elapsed_seconds = stopwatch.get_seconds(),
-          .dropped_record_count = tally.dropped.record_count + result.outputs.front().dropped.tally().record_count(),
-          .unmatched_omitted_keys = unmatched_keys};
+  result.elapsed_seconds = stopwatch.get_seconds();
+  result.unmatched_omitted_keys = unmatched_keys;
+  return result;
 } catch (const io::NoSpaceError& error) {
   // The size of a stream is not known in advance.
   throw RefusedError("the output and the temporary files do not fit: {}; free space, or add a --temp-directory",

@@ -72,10 +72,13 @@ def test_key_whose_spelling_would_keep_its_records_is_refused(sort_file, tmp_pat
 
 
 def test_keys_without_records_are_counted(sort_file, tmp_path):
-    (tmp_path / "keys").write_text("4111111111111111\n77\n", encoding="utf-16")
+    (tmp_path / "keys").write_text("4111111111111111  \n77\n", encoding="utf-16")
     result = sort_file("--key", "card", "--omit-keys-from", tmp_path / "keys")
     assert "no record matches 1 of 2 keys, the first in line 2" in result.stderr
     assert (tmp_path / "output").read_bytes() == RECORDS[1] + RECORDS[0]
+    assert "the file is empty" in sort_file("--omit-keys-from", "/dev/null").stderr
+    error = sort_file("--omit-keys-from", "-", stdin_bytes=b'"0123456789"', expected_exit_code=None).stderr
+    assert "line 1: a value of size=12 does not fit key 0:10; the line has quotation marks" in error
 
 
 @pytest.mark.parametrize("record_size, record_count", [(100, 500_000), (300_000, 100)])
