@@ -8,7 +8,6 @@
 
 #include "record/schema/copybook_entries.h"
 #include "record/schema/copybook_picture.h"
-#include "record/schema/copybook_source.h"
 #include "record/schema/schema.h"
 #include "record/sort_key.h"
 #include "util/error.h"
@@ -232,8 +231,8 @@ class CopybookLayout {
 
 }  // namespace
 
-pb::Schema parse_copybook(const std::string& path, std::string_view contents, const TextEncoding& encoding) {
-  const std::vector<CopybookEntry> entries = parse_copybook_entries(path, decode_copybook(contents));
+pb::Schema parse_copybook(const std::string& path, std::string_view text, const TextEncoding& encoding) {
+  const std::vector<CopybookEntry> entries = parse_copybook_entries(path, text);
   if (entries.empty()) throw InvalidInputError("{}: the file has neither TOML's [[fields]] nor COBOL entries", path);
   return CopybookLayout(path, encoding.is_ebcdic()).lay_out(entries);
 }

@@ -117,7 +117,7 @@ class CodeWriter {
 
 }  // namespace
 
-std::string decode_copybook(std::string_view contents) {
+std::string decode_ebcdic_source(std::string_view contents) {
   const TextEncoding& encoding = TextEncoding::get("ebcdic");
   if (contents.find(encoding.get_blank()) == std::string_view::npos || contents.find(' ') != std::string_view::npos)
     return std::string(contents);

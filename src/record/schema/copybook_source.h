@@ -18,7 +18,7 @@ enum class SourceFormat : std::uint8_t {
 
 // Returns the text of a copybook. If it has come from a mainframe unconverted, in EBCDIC and perhaps as records of 80
 // bytes, the result is in UTF-8 and has line feeds.
-std::string decode_copybook(std::string_view contents);
+std::string decode_ebcdic_source(std::string_view contents);
 
 // Returns the code of `text` without comment lines and listing directives. A continuation is appended to the line that
 // it continues, and each line keeps its number. A line that does not fit `format` begins with a zero byte.

@@ -5,6 +5,7 @@
 
 #include "record/key_values.h"
 #include "record/schema/copybook.h"
+#include "record/schema/copybook_source.h"
 #include "record/schema/schema.h"
 #include "record/sort_key.h"
 #include "util/config.h"
@@ -88,7 +89,7 @@ pb::Schema parse_schema_file(std::string_view contents, const SchemaFileOptions&
   if (contents.size() > kMaxSchemaFileBytes) {
     throw InvalidInputError("{}: the file exceeds max_size={} bytes", options.path, kMaxSchemaFileBytes);
   }
-  std::string text = convert_marked_utf16(options.path, contents);
+  std::string text = decode_ebcdic_source(convert_marked_utf16(options.path, contents));
   if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
   if (text.find('\n') == std::string::npos) std::ranges::replace(text, '\r', '\n');
   pb::Schema schema = options.path.ends_with(".toml") || is_toml(text) ? parse_toml_schema(text, options)

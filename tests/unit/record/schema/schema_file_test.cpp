@@ -108,6 +108,7 @@ TEST(CopybookTest, AllSourceFormatsGiveOneLayout) {
            fixed,
            fixed + "\x1A",
            TextEncoding::get("ebcdic").encode(cards),
+           TextEncoding::get("ebcdic").encode("05 DATE-X pic xx.\r\u008505 N pic 9.\r\u0085"),
            "  05  DATE-X PIC XX. *> 05 OLD PIC X.\n* Comment\n  05  N PIC 9.",
            "\xEF\xBB\xBF>>SOURCE FORMAT FREE\r\t05 DATE-X\r\t\tPIC XX.\r\t05 N; PIC 9. .\r66 B RENAMES N.",
            fmt::format("000100 05 DATE-X {:>70}\n000200 05 N PIC 9.\n", "PIC XX."),
