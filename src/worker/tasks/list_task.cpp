@@ -119,6 +119,31 @@ void add_content_fingerprint(TaskRun& run, pb::ImportedFile& file, const std::st
   if (fingerprint) file.set_content_fingerprint(*fingerprint);
 }
 
+// For a file that cannot be imported because a disk has failed. Its identity still shows whether it is the file that
+// was copied. Returns nothing if it cannot be read.
+std::optional<pb::ListedFile> find_file_identity(TaskRun& run, const std::string& path, const std::stop_token& stop) {
+  try {
+    const io::FileStatus status = run.get_context().storage.store->get_import_calls().run(path, [path] {
+      struct stat raw_status {};
+      if (io::get_file_system().stat(path, raw_status) != 0) io::throw_errno("stat", path);
+      return io::convert_status(raw_status);
+    });
+    pb::ListedFile listed;
+    pb::ImportedFile& file = *listed.mutable_file();
+    file.set_path(path);
+    file.set_inode(status.inode);
+    file.set_size(status.size);
+    file.set_mtime_ns(status.mtime_ns);
+    file.set_ctime_ns(status.ctime_ns);
+    add_content_fingerprint(run, file, stop);
+    return listed;
+  } catch (const io::ResourceLimitError&) {
+    throw;
+  } catch (const IoError&) {
+    return std::nullopt;
+  }
+}
+
 record::InputLayout get_input_layout(const pb::DatasetTaskSpec& spec) {
   return {spec.record_size(), spec.list().header_bytes(), spec.list().trailer_bytes(), spec.list().record_format()};
 }
@@ -159,10 +184,15 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
       add_content_fingerprint(run, *entry.mutable_listed_files(0)->mutable_file(), stop);
     } catch (const Error& error) {
       if (!task.skips_unusable_roots()) throw;
-      if (dynamic_cast<const IoError*>(&error) != nullptr && has_failed_disk(*match.root)) return std::string();
-      // The files of a copy may be deleted at any time.
-      if (calls.run(match.path, [path = match.path] { return io::is_present(path); })) throw;
-      return std::string();
+      if (dynamic_cast<const IoError*>(&error) == nullptr || !has_failed_disk(*match.root)) {
+        // The files of a copy may be deleted at any time.
+        if (calls.run(match.path, [path = match.path] { return io::is_present(path); })) throw;
+        return std::string();
+      }
+      const std::optional<pb::ListedFile> listed = find_file_identity(run, match.path, stop);
+      if (!listed) return std::string();
+      entry.Clear();
+      *entry.add_listed_files() = *listed;
     }
     entry.mutable_listed_files(0)->set_glob_index(glob_index);
     std::string bytes = entry.SerializeAsString();

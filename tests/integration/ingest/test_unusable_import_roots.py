@@ -23,10 +23,13 @@ def import_files(cluster, *options):
     return paths
 
 
-def test_withdrawn_file_is_noticed_beside_a_missing_root(start_cluster):
+def test_withdrawn_file_is_not_hidden_by_a_missing_root(start_cluster):
     cluster = start_cluster(nodes=3, disks=2)
     import_files(cluster)[0].unlink()
-    (cluster.list_disks(0)[1] / "import").rmdir()
+    root = cluster.list_disks(0)[1] / "import"
+    root.rmdir()
+    assert str(root) in cluster.run(*IMPORT, expected_exit_code=EXIT_INVALID_INPUT).stderr
+    root.mkdir()
     assert "are gone" in cluster.run(*IMPORT, expected_exit_code=EXIT_REFUSED).stderr
 
 
@@ -67,26 +70,22 @@ def test_unmounted_volume_below_a_root_is_no_empty_directory(start_cluster):
         cluster.run("import", "raw", "--glob", "*/part", expected_exit_code=EXIT_FAILED)
 
 
-@pytest.mark.parametrize("is_root, options", [
-    (True, []),
-    (True, ["--expect-files", 3]),
-    (False, ["--expect-files", 3]),
-    pytest.param(False, [], marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="the directory may have new input")),
-], ids=["root", "root-with-count", "unrelated-directory-with-count", "unrelated-directory"])
-def test_unreadable_directory_fails_a_rerun_only_if_it_has_input(start_cluster, is_root, options):
+@pytest.mark.parametrize("options", [[], ["--expect-files", 3]], ids=["any-count", "expected-count"])
+@pytest.mark.parametrize("name", ["", "private"], ids=["root", "directory"])
+def test_unreadable_directory_fails_a_rerun_only_if_the_pattern_enters_it(start_cluster, name, options):
     cluster = start_cluster(nodes=3, disks=1)
     restart_with_permission_checks(cluster)
-    path = import_files(cluster, *options)[0]
-    if is_root:
-        path.write_bytes(RECORDS[:1000])
-    directory = path.parents[1] / ("" if is_root else "private")
+    root = import_files(cluster, *options)[0].parents[1]
+    other_import = ["import", "other", "--glob", "night/part", "--parity", "--job-id", "other", *options]
+    cluster.run(*other_import)
+    directory = root / name
     directory.mkdir(exist_ok=True)
     directory.chmod(0)
-    result = cluster.run(*IMPORT, *options, expected_exit_code=None)
+    results = [cluster.run(*command, expected_exit_code=None) for command in ([*IMPORT, *options], other_import)]
     directory.chmod(0o700)
-    assert result.exit_code == (EXIT_INVALID_INPUT if is_root else 0)
-    assert (f'worker worker-0 may not list "{directory}/"' in result.stderr) == is_root
+    assert [result.exit_code for result in results] == [EXIT_INVALID_INPUT, 0 if name else EXIT_INVALID_INPUT]
+    assert f"worker worker-0: cannot list {directory}" in results[0].stderr
+    assert cluster.run_json(*IMPORT, *options)["is_unchanged"]
     assert cluster.get_bytes("raw") == 3 * RECORDS
 
 
@@ -100,7 +99,7 @@ def test_rerun_fails_if_a_new_unreadable_directory_replaces_a_delivery(start_clu
     directory.chmod(0)
     result = cluster.run(*IMPORT, *options, expected_exit_code=None)
     directory.chmod(0o700)
-    assert result.exit_code == EXIT_INVALID_INPUT and "may not list" in result.stderr
+    assert result.exit_code == EXIT_INVALID_INPUT and "cannot list" in result.stderr
 
 
 @pytest.mark.parametrize("parent_index", [1, 2], ids=["directory", "root"])
@@ -133,7 +132,7 @@ def test_cycle_of_links_through_an_unreadable_directory_matches_nothing(start_cl
     cluster.run("import", "raw", "--glob", "part")
 
 
-def test_mount_point_without_permissions_does_not_fail_a_rerun(start_cluster):
+def test_mount_point_without_permissions_fails_a_rerun_and_keeps_the_copy(start_cluster):
     cluster = start_cluster(nodes=3, disks=1)
     restart_with_roots(cluster, lambda index: [cluster.directory / f"root-{index}"])
     root = cluster.directory / "root-0"
@@ -144,7 +143,10 @@ def test_mount_point_without_permissions_does_not_fail_a_rerun(start_cluster):
         cluster.run(*IMPORT)
         image.unmount()
         root.chmod(0)
-        cluster.run(*IMPORT)
+        assert str(root) in cluster.run(*IMPORT, expected_exit_code=EXIT_INVALID_INPUT).stderr
+        assert cluster.get_bytes("raw") == RECORDS
+        root.chmod(0o755)
+        assert "input_not_checked" in cluster.run_json(*IMPORT)["counters"]
 
 
 def test_repeated_shared_import_notices_a_mapped_write(start_cluster):
@@ -186,15 +188,6 @@ def test_file_that_two_mounts_of_one_host_show_is_refused(start_cluster, tmp_pat
         cluster.stop()
 
 
-def test_rerun_with_a_count_ignores_an_unrelated_directory_while_a_worker_is_down(start_cluster):
-    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
-    restart_with_permission_checks(cluster)
-    paths = import_files(cluster, "--expect-files", 3)
-    (paths[0].parents[1] / "private").mkdir(mode=0)
-    cluster.kill_workers_and_wait(2)
-    cluster.run(*IMPORT, "--expect-files", 3)
-
-
 def test_rerun_fails_if_an_unreadable_directory_hides_a_mirror(start_cluster):
     cluster = start_cluster(nodes=3, disks=1)
     restart_with_permission_checks(cluster)
@@ -208,32 +201,18 @@ def test_rerun_fails_if_an_unreadable_directory_hides_a_mirror(start_cluster):
         path.parent.chmod(0o755)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory may have new input")
-def test_rerun_ignores_an_unrelated_directory_after_the_input_is_deleted(start_cluster):
-    cluster = start_cluster(nodes=3, disks=1)
-    restart_with_permission_checks(cluster)
-    paths = import_files(cluster, "--expect-files", 3)
-    (paths[0].parents[1] / "private").mkdir(mode=0)
-    for path in paths:
-        path.unlink()
-    cluster.run(*IMPORT, "--expect-files", 3)
-
-
-@pytest.mark.parametrize("corrected_index", [None, 1, pytest.param(0, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a rerun must not depend on a failed volume"))])
-def test_failed_volume_below_a_root_neither_fails_a_rerun_nor_hides_a_correction(start_cluster, corrected_index):
+@pytest.mark.parametrize("corrected_name", ["a", "b"])
+def test_failed_volume_below_a_root_hides_no_correction(start_cluster, corrected_name):
     cluster = start_cluster(nodes=3, disks=1)
     root = cluster.list_disks(0)[0] / "import"
     for name in "ab":
         cluster.write_import_file(0, 0, f"{name}/part", RECORDS)
-    with mount_image(root / "a", "xfs", 320 << 20) as first_image, mount_image(root / "b", "xfs", 320 << 20) as image:
-        # The walk meets them in this order.
-        names = os.listdir(root)
+    with mount_image(root / "a", "xfs", 320 << 20) as image:
         cluster.run(*IMPORT)
-        if corrected_index is not None:
-            (root / names[corrected_index] / "part").write_bytes(RECORDS[:1000])
-        (first_image if names[0] == "a" else image).shut_down()
-        cluster.run(*IMPORT, expected_exit_code=0 if corrected_index is None else EXIT_REFUSED)
+        (root / corrected_name / "part").write_bytes(RECORDS[:1000])
+        image.shut_down()
+        assert str(root / "a") in cluster.run(*IMPORT, expected_exit_code=EXIT_INVALID_INPUT).stderr
+    assert cluster.get_bytes("raw") == 2 * RECORDS
 
 
 def test_error_below_a_root_without_read_permission_fails_a_rerun(start_cluster):
@@ -242,7 +221,6 @@ def test_error_below_a_root_without_read_permission_fails_a_rerun(start_cluster)
     directory = cluster.write_import_file(0, 0, "night/part", RECORDS).parent
     command = ["import", "raw", "--glob", "night", "--parity", "--job-id", "import"]
     cluster.run(*command)
-    cluster.client_config.write_text('retry_timeout = "10s"\n' + cluster.client_config.read_text())
     name = "d" * 250
     try:
         directory.parent.chmod(0o311)
@@ -254,8 +232,7 @@ def test_error_below_a_root_without_read_permission_fails_a_rerun(start_cluster)
 
 
 @requires_fuse
-@pytest.mark.xfail(strict=False, reason="EACCES from the listing of a root that access() permits counts as transient")
-def test_rerun_with_a_count_ignores_a_root_whose_server_denies_the_listing(start_cluster, tmp_path):
+def test_rerun_reports_a_root_whose_server_denies_the_listing(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3, disks=1, threads=1)
     backing_directory, root = tmp_path / "backing", tmp_path / "root"
     (backing_directory / "night").mkdir(parents=True)
@@ -263,9 +240,9 @@ def test_rerun_with_a_count_ignores_a_root_whose_server_denies_the_listing(start
     with mount_bindfs(backing_directory, root, "--perms=a+rX", command_prefix=PERMISSION_CHECK_PREFIX):
         restart_with_roots(cluster, lambda index: [root if index == 0 else tmp_path / f"root-{index}"])
         cluster.run(*IMPORT, "--expect-files", 1)
-        cluster.client_config.write_text('retry_timeout = "5s"\n' + cluster.client_config.read_text())
         backing_directory.chmod(0o311)
         try:
-            cluster.run(*IMPORT, "--expect-files", 1)
+            rerun = cluster.run(*IMPORT, "--expect-files", 1, expected_exit_code=EXIT_INVALID_INPUT)
+            assert "Permission denied" in rerun.stderr
         finally:
             backing_directory.chmod(0o755)
