@@ -45,9 +45,10 @@ provisional, and a restore undoes it too.
 
 ## What the tests found
 
-- **The simulation** (`ExportHistoryTest`) passed about 6,000 seeds and failed two. An export without `--replace` saw no link while the
+- **The simulation** (`ExportHistoryTest`) passed about 5,000 seeds and failed two. An export without `--replace` saw no link while the
   holders' roots were unmounted, and added a second generation. A holder now counts as inspected only if it could use all its roots.
-  After that, 8,000 histories passed, with 7,000 distinct seeds. Its first failure was a wrong invariant: a root that misses a step keeps an empty directory without a link.
+  After that, 7,000 seeds passed. An earlier seed broke the invariant that every generation has a link, and was lost with a change of the
+  random sequence. That invariant was too strict, since a root that misses a step keeps an empty directory, and now covers those with files.
 - **The power loss model** lets the two halves of a rename between directories persist independently. The first rollback renamed the only
   copy of the old link, and could lose it. It now renames a second copy, and uses the original only on a full file system.
 - **A shared root**: two workers that delete one generation make each other fail, as in the sync of a directory that has just gone. That
