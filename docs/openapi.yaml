@@ -1284,6 +1284,8 @@ components:
         uplink_bytes_received: {type: integer, format: int64, minimum: 0}
         cpu_seconds: {type: number}
         peak_rss_bytes: {type: integer, format: int64, minimum: 0}
+        blocked_seconds: {type: array, items: {type: number}, description: "The time in which a thread of a sort was blocked on grants, chunks, memory, runs, input and output, in this order."}
+        queued_write_bytes: {type: array, items: {type: integer, format: int64, minimum: 0}, description: "For each disk, the writes that are queued or running now."}
     ImportedFile:
       description: "A byte range of a user's file. It is opened read-only and never deleted."
       type: object
