@@ -49,7 +49,7 @@ def test_finished_sort_accounts_for_its_time_and_bytes(start_cluster):
     assert breakdown["limit_seconds"] == max(disks["seconds"], links["seconds"])
     assert breakdown["bytes_per_input_byte"]["disk_written"] == pytest.approx(2, abs=0.2)
     (sort_round,) = breakdown["rounds"]
-    assert [phase["name"] for phase in sort_round["phases"]] == PHASE_NAMES
+    assert [phase["name"] for phase in sort_round["phases"]][: len(PHASE_NAMES)] == PHASE_NAMES
     assert [len(timeline["end_ms"]) for timeline in sort_round["timelines"]] == [len(PHASE_NAMES)] * 3
 
     text = format_breakdown(cluster)
@@ -58,6 +58,20 @@ def test_finished_sort_accounts_for_its_time_and_bytes(start_cluster):
     assert re.search(r"\nmerge( +[\d.]+){5}", text)
     refusal = cluster.run("status", "generate", "--breakdown", expected_exit_code=EXIT_INVALID_INPUT)
     assert "needs a sort, but job generate has kind=generate" in refusal.stderr
+
+
+def test_sort_with_merge_groups_has_two_kinds_of_round(start_cluster):
+    cluster = start_cluster(nodes=4, disks=1, racks=2)
+    cluster.run("generate", "input", "--records", 100_000)
+    status = cluster.run_json("sort", "input", "output", "--exchange", "grouped")
+    rounds = status["breakdown"]["rounds"]
+    assert [(entry["kind"], entry["outcome"]) for entry in rounds] == [
+        ("distribution", "complete"),
+        ("merge", "complete"),
+    ]
+    assert [phase["name"] for phase in rounds[0]["phases"]][:3] == ["sample", "scan", "exchange"]
+    assert [phase["name"] for phase in rounds[1]["phases"]][:4] == ["sample", "exchange", "merge", "sync"]
+    assert all("all_seconds" in phase for entry in rounds for phase in entry["phases"])
 
 
 def test_running_sort_names_the_slow_disk_that_the_others_wait_for(start_cluster):

@@ -230,6 +230,20 @@ TEST_F(RoundRecorderTest, LateWorkerWithOneSlowDisk) {
   EXPECT_EQ(laggard.evidence(), "disk 1 moved 10 B/s, the median disk 100 B/s");
 }
 
+TEST_F(RoundRecorderTest, StarvedCpuIsBlamedBeforeTheDisksThatItSlowsDown) {
+  for (std::size_t index = 0; index < kWorkerCount; ++index) {
+    pb::NodeLoad load;
+    for (const double seconds : {1, 2}) {
+      load.set_seconds(seconds);
+      load.mutable_cpu()->set_busy_seconds(seconds * (index + 1 == kWorkerCount ? 1 : 0.2));
+      get_worker(index).load.add_report(load, {});
+    }
+  }
+  const pb::Laggard laggard = explain_late_merge({.disk_busy_seconds = {1, 1}, .disk_bytes = {50, 50}});
+  EXPECT_EQ(laggard.cause(), pb::Laggard::slow_cpu);
+  EXPECT_THAT(laggard.evidence(), HasSubstr("10% of the median's speed"));
+}
+
 TEST_F(RoundRecorderTest, LateWorkerWithALargerRange) {
   const pb::Laggard laggard =
       explain_late_merge({.disk_busy_seconds = {1, 1}, .disk_bytes = {100, 100}}, /*received_count=*/2000);

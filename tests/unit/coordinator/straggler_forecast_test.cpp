@@ -10,10 +10,9 @@ namespace {
 
 class MemberPaceTest : public testing::Test {
  protected:
-  void advance(int seconds, double bytes_per_second, double blocked_fraction = 0) {
+  void advance(int seconds, double bytes_per_second) {
     for (int second = 0; second < seconds; ++second) {
-      counters_ = {counters_.seconds + 1, counters_.finished_bytes + bytes_per_second,
-                   counters_.blocked_seconds + blocked_fraction};
+      counters_ = {counters_.seconds + 1, counters_.finished_bytes + bytes_per_second};
       pace_.add_counters(counters_);
       // Ticks are more frequent than heartbeats.
       pace_.add_counters(counters_);
@@ -31,11 +30,6 @@ TEST_F(MemberPaceTest, FollowsASlowdownOnceItHasEvidence) {
   EXPECT_NEAR(pace_.estimate_seconds(1000), 10, 1e-6);
   advance(30, 20);
   EXPECT_NEAR(pace_.estimate_seconds(1000), 50, 1);
-}
-
-TEST_F(MemberPaceTest, WaitingForOthersIsNotSlowness) {
-  advance(100, 10, /*blocked_fraction=*/0.9);
-  EXPECT_NEAR(pace_.estimate_seconds(1000), 10, 1e-6);
 }
 
 TEST_F(MemberPaceTest, EstimateOfAStalledMemberIsBounded) {
@@ -103,13 +97,15 @@ TEST(RestorationTest, RebuildingReadsAllColumnsThroughTheUplinks) {
   EXPECT_NEAR(predict_restoration(demand, {.output_replica_count = 2}, make_restoring_workers(16)).copy, 2, 1e-6);
 }
 
-TEST(RestorationTest, ProgressOfEachStageReplacesItsPrediction) {
+TEST(RestorationTest, RecentProgressOfEachStageRaisesItsPrediction) {
   const RestorationSeconds predicted{.copy = 10, .encoding = 20};
   RestorationForecast forecast;
   EXPECT_EQ(forecast.estimate_seconds(predicted, /*is_copying=*/true, 0, 100), 30);
   EXPECT_EQ(forecast.estimate_seconds(predicted, /*is_copying=*/true, 0.25, 110), 30 + 20);
   EXPECT_EQ(forecast.estimate_seconds(predicted, /*is_copying=*/false, 0, 140), 20);
-  EXPECT_EQ(forecast.estimate_seconds(predicted, /*is_copying=*/false, 0.5, 190), 50);
+  EXPECT_EQ(forecast.estimate_seconds(predicted, /*is_copying=*/false, 0.5, 144), 10);
+  // The last tasks need 20 s for a tenth.
+  EXPECT_NEAR(forecast.estimate_seconds(predicted, /*is_copying=*/false, 0.6, 164), 80, 2);
 }
 
 }  // namespace

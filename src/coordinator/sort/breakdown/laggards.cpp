@@ -12,7 +12,7 @@ namespace pipesort::coordinator {
 namespace {
 
 // A worker is late if it ends a phase after the median worker by more than both of these.
-constexpr double kMinLateSeconds = 1;
+constexpr double kMinLateSeconds = 2;
 constexpr double kMinLateFraction = 0.05;
 // A cause must account for this part of the delay.
 constexpr double kMinExplainedFraction = 0.3;
@@ -90,10 +90,11 @@ class CauseFinder {
   void explain_lag(const WorkerPhase& record, pb::Laggard& laggard) const {
     const double min_seconds = kMinExplainedFraction * laggard.lag_seconds();
     const Activity& activity = record.late_activity.seconds > 0 ? record.late_activity : record.activity;
-    if (blame_fault(record, min_seconds, laggard) || blame_disks(activity, laggard) ||
+    // A starved CPU prolongs the requests of disks and links too, so it goes first.
+    if (blame_fault(record, min_seconds, laggard) || blame_cpu(activity, laggard) || blame_disks(activity, laggard) ||
         blame_part(record.slow_part, min_seconds, laggard) || blame_disks(record.activity, laggard) ||
-        blame_work(record, min_seconds, /*is_sender=*/has_senders_, laggard) || blame_cpu(activity, laggard) ||
-        blame_link(activity, laggard) || blame_waits(record, min_seconds, laggard)) {
+        blame_work(record, min_seconds, /*is_sender=*/has_senders_, laggard) || blame_link(activity, laggard) ||
+        blame_waits(record, min_seconds, laggard)) {
       return;
     }
     set_cause(pb::Laggard::unknown, describe_load(activity), laggard);
@@ -108,12 +109,13 @@ class CauseFinder {
     if (blame_fault(record, min_seconds, laggard) || blame_part(record.window_slow_part, min_seconds, laggard))
       return true;
     // Workers that wait for grants or their output may well do so because of the uplinks.
-    if (has_idle_peers && blame_disks(activity, laggard)) return true;
+    if (has_idle_peers && (blame_cpu(activity, laggard) || blame_disks(activity, laggard))) return true;
     const double peak_share = get_peak_share(activity);
     if (peak_share < std::max(kBusyFraction, typical_peak_share + kMinPeakShareGap)) return false;
-    return blame_disks(activity, laggard) || blame_work(record, min_seconds, /*is_sender=*/false, laggard) ||
+    return blame_cpu(activity, laggard) || blame_disks(activity, laggard) ||
+           blame_work(record, min_seconds, /*is_sender=*/false, laggard) ||
            (has_senders_ && blame_work(record, min_seconds, /*is_sender=*/true, laggard)) ||
-           blame_cpu(activity, laggard) || blame_link(activity, laggard);
+           blame_link(activity, laggard);
   }
 
   // Returns those that have also been busy.
@@ -230,7 +232,7 @@ std::vector<std::pair<double, std::size_t>> list_late_workers(std::span<const Wo
     const double lag = record.end_seconds.value_or(now_seconds) - phase.half_seconds();
     const double start_lag =
         typical_start == kUnknownSeconds ? 0 : std::max(0.0, *record.start_seconds - typical_start);
-    if (lag - start_lag > min_lag) lags.emplace_back(lag, index);
+    if (lag - start_lag > std::max(min_lag, kMinLateFraction * lag)) lags.emplace_back(lag, index);
   }
   std::ranges::sort(lags, std::greater());
   return lags;

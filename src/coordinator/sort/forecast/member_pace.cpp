@@ -16,16 +16,15 @@ void MemberPace::add_counters(const PassCounters& counters) {
   const std::optional<PassCounters> previous = std::exchange(previous_, counters);
   if (!previous) return;
   const double bytes = std::max(0.0, counters.finished_bytes - previous->finished_bytes);
-  const double seconds =
-      std::max(0.0, counters.seconds - previous->seconds - (counters.blocked_seconds - previous->blocked_seconds));
+  const double seconds = counters.seconds - previous->seconds;
   meter_.add_sample(bytes, seconds);
-  working_seconds_ += seconds;
+  measured_seconds_ += seconds;
   finished_bytes_ += bytes;
 }
 
 double MemberPace::estimate_seconds(double remaining_bytes) const {
-  if (working_seconds_ < kRateWindowSeconds || finished_bytes_ == 0) return 0;
-  return remaining_bytes / std::max(meter_.get_rate(), kMinRateFraction * finished_bytes_ / working_seconds_);
+  if (measured_seconds_ < kRateWindowSeconds || finished_bytes_ == 0) return 0;
+  return remaining_bytes / std::max(meter_.get_rate(), kMinRateFraction * finished_bytes_ / measured_seconds_);
 }
 
 double find_straggler_seconds(std::span<const MemberTime> times) {

@@ -7,30 +7,27 @@
 
 namespace pipesort::coordinator {
 
-// The cumulative counters of one member in one pass.
+// The finished work at one time, in any unit.
 struct PassCounters {
-  // Of the member's latest heartbeat.
   double seconds = 0;
   double finished_bytes = 0;
-  // The time in which the pass has waited for other members.
-  double blocked_seconds = 0;
 };
 
-// The rate at which one member gets through a pass while it does not wait for others. Unlike the model, it covers every
+// The rate at which a member gets through a pass, or the cluster through a stage. Unlike the model, it covers every
 // cause of slowness. Not thread-safe.
 class MemberPace {
  public:
-  // The rate is a mean over about `window_seconds` of the member's working time.
+  // The rate is a mean over about `window_seconds`.
   explicit MemberPace(double window_seconds) : meter_(window_seconds) {}
 
   void add_counters(const PassCounters& counters);
-  // Returns zero until the member has worked for long enough.
+  // Returns zero until the work has been measured for long enough.
   double estimate_seconds(double remaining_bytes) const;
 
  private:
   RateMeter meter_;
   std::optional<PassCounters> previous_;
-  double working_seconds_ = 0;
+  double measured_seconds_ = 0;
   double finished_bytes_ = 0;
 };
 

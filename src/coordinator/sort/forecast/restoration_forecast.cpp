@@ -13,8 +13,8 @@
 namespace pipesort::coordinator {
 namespace {
 
-// From this progress on, a stage's own rate replaces the prediction entirely.
-constexpr double kTrustedProgress = 0.2;
+// The last tasks of a stage run alone, so only its recent rate counts.
+constexpr double kStageWindowSeconds = 10;
 
 }  // namespace
 
@@ -65,14 +65,18 @@ RestorationSeconds predict_restoration(const RestorationDemand& demand, const pl
 
 double RestorationForecast::estimate_seconds(const RestorationSeconds& predicted, bool is_copying, double progress,
                                              double now_seconds) {
-  if (!start_seconds_ || is_copying != is_copying_ || progress < progress_) start_seconds_ = now_seconds;
+  if (!pace_ || is_copying != is_copying_ || progress < progress_) {
+    pace_.emplace(kStageWindowSeconds);
+    start_seconds_ = now_seconds;
+  }
   is_copying_ = is_copying;
   progress_ = progress;
-  const double elapsed_seconds = now_seconds - *start_seconds_;
-  const double predicted_seconds = std::max(0.0, (is_copying ? predicted.copy : predicted.encoding) - elapsed_seconds);
-  const double measured_seconds = progress > 0 ? elapsed_seconds * (1 - progress) / progress : 0;
-  return std::lerp(predicted_seconds, measured_seconds, std::min(1.0, progress / kTrustedProgress)) +
-         (is_copying ? predicted.encoding : 0);
+  pace_->add_counters({now_seconds, progress});
+  const double stage_seconds = is_copying ? predicted.copy : predicted.encoding;
+  // Buffers make the first progress faster than the hardware allows, and a small stage may report none until its end.
+  const double min_seconds =
+      progress > 0 ? (1 - progress) * stage_seconds : std::max(0.0, stage_seconds - (now_seconds - start_seconds_));
+  return std::max(min_seconds, pace_->estimate_seconds(1 - progress)) + (is_copying ? predicted.encoding : 0);
 }
 
 }  // namespace pipesort::coordinator

@@ -4,6 +4,7 @@
 
 #include "coordinator/health/cluster_view.h"
 #include "coordinator/sort/finished_output.h"
+#include "coordinator/sort/forecast/member_pace.h"
 #include "plan/sort_shape.h"
 
 namespace pipesort::coordinator {
@@ -43,7 +44,8 @@ class RestorationForecast {
 
  private:
   // Of the current stage, or of its latest attempt.
-  std::optional<double> start_seconds_;
+  std::optional<MemberPace> pace_;
+  double start_seconds_ = 0;
   bool is_copying_ = false;
   double progress_ = 0;
 };

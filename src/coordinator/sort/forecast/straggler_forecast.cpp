@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "util/concurrency/blocked_time.h"
-
 namespace pipesort::coordinator {
 namespace {
 
@@ -13,11 +11,6 @@ namespace {
 constexpr double kMemberWindowFraction = 0.05;
 constexpr double kMinMemberWindowSeconds = 15;
 constexpr double kSaturatedCpuShare = 0.9;
-
-double get_reported_blocked_seconds(const WorkerInfo& worker, Blocker blocker) {
-  const auto index = static_cast<int>(blocker);
-  return index < worker.usage.blocked_seconds_size() ? worker.usage.blocked_seconds(index) : 0;
-}
 
 }  // namespace
 
@@ -45,13 +38,11 @@ PassSeconds StragglerForecast::update_estimate(std::span<const MemberWork> work,
     const WorkerInfo& worker = workers_.at(members_.get_name(member.member_index));
     const pb::RoundProgress& progress = members_.get_progress(member.member_index);
     auto& [scan, merge] = paces_[member.member_index];
-    if (!progress.is_scan_complete()) {
-      scan.add_counters({worker.usage_seconds, get_bytes(progress.scanned_record_count()),
-                         get_reported_blocked_seconds(worker, Blocker::kGrants)});
+    if (!progress.is_scan_complete() && progress.scanned_record_count() > 0) {
+      scan.add_counters({worker.usage_seconds, get_bytes(progress.scanned_record_count())});
     }
     if (progress.phase() == pb::RoundProgress::merge) {
-      merge.add_counters({worker.usage_seconds, get_bytes(progress.output_record_count()),
-                          get_reported_blocked_seconds(worker, Blocker::kInput)});
+      merge.add_counters({worker.usage_seconds, get_bytes(progress.output_record_count())});
     }
     double scan_bytes = member.rebuild_bytes;
     for (const DiskWork& disk : member.disks) scan_bytes += disk.first_read_bytes;
