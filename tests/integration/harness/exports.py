@@ -155,7 +155,9 @@ def may_run_task(cluster, node_index):
 
 def count_started_tasks(cluster, node_index, job_id):
     lines = Path(cluster.get_process("worker", node_index)["log"]).read_text().splitlines()
-    return sum(f'"job_id":"{job_id}"' in line for line in lines)
+    # The log names a later attempt OWNER~ID~N.
+    pattern = re.compile(rf'"job_id":"([^"]*~)?{re.escape(job_id)}(~\d+)?"')
+    return sum(bool(pattern.search(line)) for line in lines)
 
 
 def submit_blocked_export(cluster, job_id, *arguments):
