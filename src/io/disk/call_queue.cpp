@@ -11,8 +11,8 @@
 namespace pipesort::io {
 namespace {
 
-// Starting a thread takes a few percent of this, and idle threads count toward the system's limits.
-constexpr Seconds kCallThreadIdleTimeout{0.001};
+// Starting a thread takes about a thousandth of this, and idle threads count toward the system's limits.
+constexpr Seconds kCallThreadIdleTimeout{0.02};
 
 std::exception_ptr make_shutdown_error() {
   return std::make_exception_ptr(CancelledError("the file system's call queue has been shut down"));

@@ -14,10 +14,8 @@
 namespace pipesort::io {
 namespace {
 
-// Starting a thread takes a few percent of this, and idle threads count toward the system's limits.
-constexpr Seconds kThreadIdleTimeout{0.001};
-// Queued operations that wait for the head are checked this often, besides each submission and completion.
-constexpr Seconds kBlockedQueueInterval{0.1};
+// Starting a thread takes about a thousandth of this, and idle threads count toward the system's limits.
+constexpr Seconds kThreadIdleTimeout{0.02};
 // A request is overdue if it takes this much longer than its transfer should.
 constexpr double kOverdueSeconds = 0.05;
 // A disk with slower seeks has a head. Concurrent requests would make the kernel interleave streams on it.
@@ -96,7 +94,7 @@ void DiskDispatcher::run_thread() {
   ::pthread_setname_np(::pthread_self(), "disk");
   MutexLock lock(mutex_);
   while (true) {
-    work_available_.wait_for(lock, queue_.get_size() == 0 ? kThreadIdleTimeout : kBlockedQueueInterval,
+    work_available_.wait_for(lock, kThreadIdleTimeout,
                              [&]() REQUIRES(mutex_) { return can_start_operation() || stop_source_.stop_requested(); });
     if (queue_.get_size() == 0) break;
     if (can_start_operation()) run_next_operation(lock);
