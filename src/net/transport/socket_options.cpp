@@ -24,9 +24,9 @@ constexpr int kKeepaliveIdleSeconds = 600;
 constexpr int kHalfOpenIdleSeconds = 5;
 constexpr int kHalfOpenIntervalSeconds = 2;
 constexpr int kHalfOpenProbeCount = 127;
-// Ends a channel whose server's kernel acknowledges nothing, or keeps its receive window closed, for this long. A paused
-// coordinator causes the latter once a worker has sent more than its socket buffer holds. The worker then registers
-// again, as after any lost connection.
+// Ends a channel whose server's kernel acknowledges nothing, or keeps its receive window closed, for this long. A
+// paused coordinator causes the latter once a worker has sent more than its socket buffer holds. The worker then
+// registers again, as after any lost connection.
 constexpr int kChannelAcknowledgementTimeoutMs = 5000;
 // About that of the kernel's defaults.
 constexpr int kDefaultAcknowledgementTimeoutMs = 900'000;
