@@ -532,6 +532,7 @@ components:
         start_seconds: {type: number}
         end_seconds: {type: number}
         resumed_seconds: {type: number}
+        rebuilt_input_bytes: {type: integer, format: int64, minimum: 0}
         worker_count: {type: integer, format: int64, minimum: 0}
         phases: {type: array, items: {$ref: "#/components/schemas/PhaseBreakdown"}}
         timelines: {type: array, items: {$ref: "#/components/schemas/WorkerTimeline"}}
