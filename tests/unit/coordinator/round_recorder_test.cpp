@@ -307,6 +307,22 @@ TEST_F(RoundRecorderTest, LostWorkerIsAFaultAndDoesNotCountTowardTheQuantiles) {
   EXPECT_EQ(recorder_->describe_round(get_time()).timelines(kWorkerCount - 1).left_ms(), 11000);
 }
 
+TEST_F(RoundRecorderTest, MemberThatAbandonsItsRangesIsNamedAlthoughItEndsFirst) {
+  end_sample();
+  report_all(Position::kMerge);
+  get_worker(1).disks[0].set_is_unresponsive(true);
+  pb::TaskReport report;
+  report.mutable_round_progress()->set_phase(pb::RoundProgress::sync);
+  report.mutable_round_progress()->set_is_scan_complete(true);
+  report.mutable_round_progress()->set_abandonment_reason("disk 0");
+  for (const std::size_t index : {0, 1, 1}) recorder_->add_report(index, report, /*is_truncated=*/false, get_time());
+  const pb::PhaseBreakdown merge = describe_phase("merge");
+  ASSERT_EQ(merge.laggards_size(), 2);
+  EXPECT_EQ(merge.laggards(0).cause(), pb::Laggard::slow_disk);
+  EXPECT_EQ(merge.laggards(1).cause(), pb::Laggard::fault);
+  EXPECT_THAT(describe_phase("sync").laggards(), testing::IsEmpty());
+}
+
 TEST_F(RoundRecorderTest, TimesBeforeAFailoverAreAbsent) {
   run_until(20);
   pb::RoundBreakdown header;

@@ -35,7 +35,7 @@ struct WorkerPhase {
   // The longest interval between two heartbeats, if some were missing.
   double silent_seconds = 0;
   std::optional<std::size_t> hung_disk_index;
-  // Present if it has left the round in this phase.
+  // Present if it has left the round, or abandoned its ranges, in this phase.
   std::optional<pb::Laggard> departure;
 };
 

@@ -172,6 +172,7 @@ void RoundRecorder::add_report(std::size_t index, const pb::TaskReport& report, 
   const bool has_ranges = progress.phase() > pb::RoundProgress::sample || report.has_round_result();
   if (phase_index > member.phase_index || has_ranges != member.has_ranges) measure_member(index, /*min_seconds=*/0);
   member.has_ranges = has_ranges;
+  if (!progress.abandonment_reason().empty() && !std::exchange(member.has_abandoned, true)) record_abandonment(index);
   const bool is_time_unknown = !std::exchange(member.has_reported, true) && header_.has_resumed_seconds();
   while (member.phase_index < phase_count_) {
     PhaseState& state = phases_[member.phase_index];
@@ -194,6 +195,18 @@ void RoundRecorder::end_phase(std::size_t index, double end_seconds) {
   ++state.ended_count;
   if (++member.phase_index < phase_count_) phases_[member.phase_index].records[index].start_seconds = end_seconds;
   advance_window();
+}
+
+// Only a disk with runs makes a member abandon its ranges.
+void RoundRecorder::record_abandonment(std::size_t index) {
+  const WorkerInfo* worker = find_worker(index);
+  if (worker == nullptr || !is_working(members_[index])) return;
+  const bool has_fault = std::ranges::any_of(
+      worker->disks, [](const pb::DiskStatus& disk) { return disk.is_unresponsive() || !disk.failure().empty(); });
+  pb::Laggard& departure = phases_[members_[index].phase_index].records[index].departure.emplace();
+  departure.set_cause(has_fault ? pb::Laggard::fault : pb::Laggard::slow_disk);
+  departure.set_evidence(fmt::format("a disk with its runs {}, so it abandoned its ranges",
+                                     has_fault ? "failed or hung" : "was too slow"));
 }
 
 void RoundRecorder::advance_window() {

@@ -48,6 +48,7 @@ class RoundRecorder {
     int phase_index = 0;
     bool has_ranges = false;
     bool has_reported = false;
+    bool has_abandoned = false;
     double left_seconds = 0;
     // On the job clock.
     double heartbeat_seconds = 0;
@@ -73,6 +74,7 @@ class RoundRecorder {
   void measure_member(std::size_t index, double min_seconds);
   void measure_members(double min_seconds);
   void end_phase(std::size_t index, double end_seconds);
+  void record_abandonment(std::size_t index);
   void advance_window();
   void repeat_sample();
   void record_slow_parts(double seconds);
