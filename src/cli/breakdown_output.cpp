@@ -135,6 +135,7 @@ std::string format_round(const pb::RoundBreakdown& round) {
                                   pb::RoundBreakdown::Kind_Name(round.kind()), round.worker_count(),
                                   round.worker_count() == 1 ? "" : "s", round.start_seconds(), round.end_seconds(),
                                   pb::RoundBreakdown::Outcome_Name(round.outcome()));
+  if (round.rebuilt_input_bytes() > 0) title += "; rebuilds " + format_size(round.rebuilt_input_bytes()) + " of input";
   if (!round.reason().empty()) title += "; " + round.reason();
   if (round.has_resumed_seconds()) title += "; measured from " + format_plain_seconds(round.resumed_seconds());
   std::vector<TableRow> rows = {

@@ -61,6 +61,16 @@ TEST_F(SortBreakdownTest, RoundThatLosesAWorkerBeforeItsMergeIsDiscarded) {
   EXPECT_EQ(breakdown.rounds(1).worker_count(), kWorkerCount - 1);
 }
 
+TEST_F(SortBreakdownTest, RoundSaysHowMuchLostInputItRebuilds) {
+  pb::JobRequest generate = make_generate_request("protected", kRecordCount, 0);
+  generate.mutable_generate()->set_parity(true);
+  cluster_.run_job(generate);
+  cluster_.stop_worker(1);
+  get_leader().submit_job(make_sort_request("sort", "protected", "output"));
+  const pb::SortBreakdown breakdown = wait_for_sort().breakdown();
+  EXPECT_EQ(breakdown.rounds().rbegin()->rebuilt_input_bytes(), kRecordCount * kRecordSize / kWorkerCount);
+}
+
 TEST_F(SortBreakdownTest, FailoverLosesOnlyTheEarlierTimesOfTheRunningRound) {
   start_sort_until(pb::RoundProgress::exchange);
   cluster_.stop_leader(/*outage_seconds=*/1);

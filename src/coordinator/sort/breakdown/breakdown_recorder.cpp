@@ -1,6 +1,7 @@
 #include "coordinator/sort/breakdown/breakdown_recorder.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "coordinator/sort/breakdown/hardware_limit.h"
@@ -101,6 +102,12 @@ void BreakdownRecorder::start_round(const RoundMembers& members, pb::RoundBreakd
                         list_member_workers(progress_.round(), context_.get_workers()), breakdown);
   }
   append_round(context_.get_elapsed_seconds(), kind, breakdown);
+  std::uint64_t rebuilt_count = 0;
+  for (const pb::RebuiltShare& share : progress_.round().rebuilt_shares()) rebuilt_count += share.record_count();
+  // A distribution round scans only some slices of each share.
+  const double fraction = kind == pb::RoundBreakdown::direct ? 1 : progress_.round().scanned_fraction();
+  breakdown.mutable_rounds()->rbegin()->set_rebuilt_input_bytes(
+      std::llround(fraction * static_cast<double>(rebuilt_count * parameters_.shape.record_size)));
   follow_round(members);
 }
 
