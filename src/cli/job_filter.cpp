@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cli/argument_parsers.h"
-#include "coordinator/core/names.h"
+#include "coordinator/leader/job_descriptor.h"
 #include "util/error.h"
 
 namespace pipesort::cli {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/core/names.h"
+#include "coordinator/leader/job_descriptor.h"
 #include "coordinator/leader/job_identity.h"
 
 namespace pipesort::coordinator {

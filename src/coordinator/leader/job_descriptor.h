@@ -7,7 +7,6 @@
 #include <string_view>
 #include <vector>
 
-#include "coordinator/core/names.h"
 #include "coordinator/leader/memory_demand.h"
 #include "net/security/client_identity.h"
 
@@ -37,6 +36,17 @@ enum class JobRecovery : std::uint8_t {
   // The files that its client has uploaded, which also outlast a preemption. Such a job never waits for the earlier
   // writers of its output.
   kKeepUpload,
+};
+
+// The dataset names in a job request.
+struct RequestNames {
+  std::vector<std::string> inputs;
+  // Those inputs whose records the output contains, in input order.
+  std::vector<std::string> merged_inputs;
+  bool has_output = false;
+  std::string output;
+  bool replaces_output = false;
+  bool allows_empty_output = false;
 };
 
 // The paths on the workers that a request names, for the prefixes of the client's token.
@@ -102,6 +112,9 @@ struct JobDescriptor {
 
 // Throws as the functions of util/request_lists.h do. Without a kind, it is create_job() that throws.
 JobDescriptor describe_job(const pb::JobRequest& request);
+
+// Returns describe_job(request).names.
+RequestNames get_request_names(const pb::JobRequest& request);
 
 // Returns whether the two jobs must not run at the same time.
 bool are_exclusive(const JobDescriptor& first, const JobDescriptor& second);

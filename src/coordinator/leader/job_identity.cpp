@@ -4,7 +4,6 @@
 #include <charconv>
 #include <set>
 
-#include "net/security/client_identity.h"
 #include "util/error.h"
 #include "util/fingerprint.h"
 
@@ -47,7 +46,7 @@ void check_arguments(const pb::JobRecord& earlier, const pb::JobRequest& request
                      earlier.status().kind());
 }
 
-void check_arguments_except_counts(const pb::JobRecord& earlier, pb::JobRequest request) {
+void check_arguments_except_counts(const pb::JobRecord& earlier, const pb::JobRequest& request) {
   pb::JobRequest earlier_request = earlier.status().request();
   if (request.has_import() && earlier_request.has_import()) {
     pb::JobRequest uncounted_request = request;

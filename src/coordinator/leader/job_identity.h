@@ -22,7 +22,7 @@ std::uint64_t compute_command_fingerprint(pb::JobRequest request);
 void check_arguments(const pb::JobRecord& earlier, const pb::JobRequest& request);
 
 // Like check_arguments(), but an import may have other expected counts.
-void check_arguments_except_counts(const pb::JobRecord& earlier, pb::JobRequest request);
+void check_arguments_except_counts(const pb::JobRecord& earlier, const pb::JobRequest& request);
 
 // Returns whether `request` has the arguments of `earlier`, except for the size of a put's input.
 bool is_same_command(const pb::JobRecord& earlier, pb::JobRequest request);

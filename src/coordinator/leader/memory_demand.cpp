@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/core/names.h"
+#include "coordinator/leader/job_descriptor.h"
 #include "coordinator/sort/small_sort.h"
 #include "plan/memory_reserve.h"
 #include "storage/parity/accumulator.h"

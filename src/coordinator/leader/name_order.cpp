@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "coordinator/leader/job_descriptor.h"
 #include "coordinator/leader/job_identity.h"
 
 namespace pipesort::coordinator {

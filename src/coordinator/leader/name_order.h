@@ -4,7 +4,7 @@
 #include <string>
 
 #include "coordinator/core/dataset_registry.h"
-#include "coordinator/core/names.h"
+#include "coordinator/leader/job_descriptor.h"
 #include "coordinator/store/job_history.h"
 
 // The rules by which jobs on one dataset name take effect in the order of their submission, or are refused.

@@ -1,4 +1,4 @@
-#include "coordinator/core/names.h"
+#include "coordinator/leader/job_descriptor.h"
 #include "coordinator/simulation/cluster_test.h"
 #include "util/name.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/core/names.h"
+#include "coordinator/leader/job_descriptor.h"
 #include "coordinator/simulation/model_worker.h"
 #include "coordinator/store/job_history.h"
 #include "coordinator/store/stored_manifest.h"
