@@ -132,6 +132,27 @@ def test_bad_disk_with_buckets_costs_one_holder(start_cluster, fault):
     assert list_distributed_fractions(finish_sort(cluster))[0] < 2 / 6
 
 
+@pytest.mark.parametrize("phase", ["distribution", "merge"])
+def test_worker_whose_disks_all_become_very_slow_leaves(start_cluster, phase):
+    cluster = start_sort(start_cluster, nodes=6)
+    wait_for_fraction(cluster, "scanned_record_count" if phase == "distribution" else "output_record_count", 0.05)
+    cluster.throttle_workers("0.02MB/s", [FAULTY_INDEX])
+    wait_for_event(cluster, "member_slow")
+    status = finish_sort(cluster, [index for index in range(6) if index != FAULTY_INDEX])
+    assert status["nodes"][FAULTY_INDEX]["output_record_count"] == 0
+
+
+def test_worker_whose_disks_become_slower_gets_less_work(start_cluster):
+    cluster = start_sort(start_cluster, nodes=6)
+    wait_for_fraction(cluster, "scanned_record_count", 0.05)
+    cluster.throttle_workers("0.2MB/s", [FAULTY_INDEX])
+    wait_for_event(cluster, "work_rebalanced")
+    wait_for_fraction(cluster, "output_record_count", 0.02)
+    status = finish_sort(cluster)
+    assert status["nodes"][FAULTY_INDEX]["output_record_count"] < 0.8 * status["record_count"] / 6
+    assert "member_slow" not in status["counters"]
+
+
 @pytest.mark.parametrize("options", [["--group-prefix", 1], []])
 def test_repeated_restarts_keep_the_groups(start_cluster, options):
     cluster = start_sort(start_cluster, *options)

@@ -48,6 +48,12 @@ void FaultDetector::check_slow_members() {
   }
 }
 
+bool FaultDetector::try_add_slow_member(std::uint32_t index, const std::string& reason) {
+  if (!slow_detector_.try_avoid_member(index)) return false;
+  add_fault(index, "member_slow", reason);
+  return true;
+}
+
 std::vector<BrokenLink> FaultDetector::collect_broken_links() {
   const Membership& membership = context_.get_membership();
   const double timeout_seconds = context_.get_options().failure_timeout_seconds;

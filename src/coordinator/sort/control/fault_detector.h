@@ -29,6 +29,8 @@ class FaultDetector {
   // Call these on each tick. Broken links do not matter to a truncated round.
   void check_slow_members();
   void check_links();
+  // Makes the member leave, and later rounds avoid it. Returns false instead if the job needs it.
+  bool try_add_slow_member(std::uint32_t index, const std::string& reason);
 
   bool has_faulty_members() const { return !faulty_indexes_.empty(); }
   // Returns the active members that were found since the previous call.

@@ -10,6 +10,7 @@
 #include "coordinator/sort/control/range_selector.h"
 #include "coordinator/sort/control/round_parity.h"
 #include "coordinator/sort/control/round_tasks.h"
+#include "coordinator/sort/control/slowdown_detector.h"
 
 namespace pipesort::coordinator {
 
@@ -54,6 +55,7 @@ class RoundController {
   void select_ranges();
   void advise_members();
   void offload_output();
+  void handle_disk_slowdown();
   void remove_faulty_members();
 
   ResumableJobContext& context_;
@@ -68,6 +70,8 @@ class RoundController {
   FaultDetector fault_detector_;
   RoundParity parity_;
   OffloadController offload_controller_;
+  // Present in a round of merge groups whose ranges this leader has chosen.
+  std::optional<SlowdownDetector> slowdown_detector_;
   bool is_aborted_ = false;
   bool is_suspended_ = false;
   bool needs_direct_exchange_ = false;

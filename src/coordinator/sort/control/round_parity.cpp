@@ -49,6 +49,12 @@ void RoundParity::collect_if_due() {
     accumulators.push_back(members_.get_name(index));
   TaskSpecs specs = plan_parity_finish(progress_.round().round_id(), accumulators, context_.get_workers());
   if (specs.empty()) return progress_.mutable_round()->set_has_open_parity(false);
+  // Encoding again is faster than a sync on a member that has left because it is slow.
+  for (const std::uint32_t index : progress_.round().lost_member_indexes()) {
+    const auto faults = progress_.worker_faults().find(members_.get_name(index));
+    if (faults == progress_.worker_faults().end() || !faults->second.was_slow()) continue;
+    for (auto& [accumulator, spec] : specs) spec.mutable_finish_parity()->add_lost_workers(faults->first);
+  }
   tasks_.run(std::move(specs), [this, on_change = on_change_](const TaskOutcomes& outcomes) {
     add_parity_groups(outcomes, *progress_.mutable_parity_groups());
     progress_.mutable_round()->set_has_open_parity(false);

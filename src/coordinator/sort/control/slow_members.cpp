@@ -87,6 +87,18 @@ std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remo
   return chosen;
 }
 
+bool SlowMemberDetector::try_avoid_member(std::uint32_t index) {
+  const std::string& name = members_.get_name(index);
+  if (has_irreplaceable_input(parameters_, context_.get_workers(), name)) return false;
+  pb::WorkerFaults& faults = (*progress_.mutable_worker_faults())[name];
+  faults.set_was_slow(true);
+  faults.set_was_slow(choose_avoided_workers(parameters_, context_.get_workers(), context_.get_space_ledger(),
+                                             context_.get_job_id(), progress_,
+                                             sum_round_bytes(parameters_.shape, members_, {{index, {}}}))
+                          .contains(name));
+  return faults.was_slow();
+}
+
 bool SlowMemberDetector::is_congested(std::uint32_t index) const {
   const pb::Slowness* slowness = find_slowness(index);
   return slowness != nullptr && (slowness->part() == pb::Slowness::cpu || get_pace(*slowness) >= kMinCongestedPace);

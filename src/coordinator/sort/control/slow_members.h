@@ -23,6 +23,9 @@ class SlowMemberDetector {
   // should leave the round, and records that in `progress`.
   std::map<std::uint32_t, pb::Slowness> choose_members_to_remove();
 
+  // Records in `progress` that later rounds avoid the member, and returns true, if they can do without it.
+  bool try_avoid_member(std::uint32_t index);
+
   // Returns whether the member is marked as slow, or it or its rack has recently been slow.
   bool is_suspect(std::uint32_t index) const { return find_slowness(index) != nullptr; }
   // Returns whether it is a suspect that still moves data, so that a silent connection is no sign of a partition.

@@ -149,10 +149,11 @@ void GroupedRound::create_buckets(std::span<const pb::SampleSummary> summaries, 
 }
 
 void GroupedRound::select_ranges(std::span<const pb::SampleSummary> summaries) {
+  capacities_ = list_capacities(summaries);
   if (progress_.round().kind() == pb::merge_round) {
-    select_merge_ranges(parameters_, pieces_, list_capacities(summaries), progress_);
+    select_merge_ranges(parameters_, pieces_, capacities_, progress_);
   } else {
-    plan_distribution(list_capacities(summaries));
+    plan_distribution(capacities_);
   }
 }
 

@@ -31,6 +31,8 @@ class GroupedRound {
   void create_buckets(std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> ranges);
   // Completes the round's plan.
   void select_ranges(std::span<const pb::SampleSummary> summaries);
+  // Returns those of the summaries that select_ranges() has got.
+  const std::vector<pb::MemberCapacity>& get_capacities() const { return capacities_; }
 
  private:
   void plan_distribution(std::span<const pb::MemberCapacity> capacities);
@@ -43,6 +45,7 @@ class GroupedRound {
   const PieceTable pieces_;
   // By group and slice, as in pb::GroupSpec::holder_points.
   std::vector<std::vector<std::uint16_t>> holder_points_;
+  std::vector<pb::MemberCapacity> capacities_;
 };
 
 // Returns the update that has the ranges of progress.round() for the members of one group, or of none.

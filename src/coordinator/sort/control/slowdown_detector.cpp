@@ -1,0 +1,74 @@
+#include "coordinator/sort/control/slowdown_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "util/median.h"
+#include "util/slowness.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// The sum of a member's rates varies by less than this without a fault.
+constexpr double kMaxSlowedPace = 0.9;
+// Parity alone is a seventh of the output.
+constexpr double kMaxSevereRelativeRate = 0.125;
+constexpr double kMinDelaySeconds = 5;
+// Among a thousand disks, one is nearly always slow for a moment. So a slowdown must last until it has cost this part
+// of the delay that justifies another round.
+constexpr double kMinLostDelayFraction = 0.25;
+
+}  // namespace
+
+SlowdownDetector::SlowdownDetector(std::vector<PlannedDiskWork> work, double round_seconds, double change_seconds)
+    : work_(std::move(work)),
+      round_seconds_(round_seconds),
+      min_delay_seconds_(std::max(kMinDelaySeconds, 2 * change_seconds)) {}
+
+double SlowdownDetector::get_pace(const DiskWorkState& member) const {
+  return member.bytes_per_second / std::max(1.0, work_.at(member.member_index).bytes_per_second);
+}
+
+double SlowdownDetector::estimate_delay_seconds(const DiskWorkState& member, double typical_pace) const {
+  const PlannedDiskWork& work = work_.at(member.member_index);
+  const double planned_rate = std::max(1.0, work.bytes_per_second * typical_pace);
+  const double planned_seconds = std::max(round_seconds_, (work.fetchable_bytes + work.own_bytes) / planned_rate);
+  const double seconds = work.fetchable_bytes / planned_rate + work.own_bytes / std::max(1.0, member.bytes_per_second);
+  return member.remaining_fraction * (seconds - planned_seconds);
+}
+
+std::optional<DiskSlowdown> SlowdownDetector::find_slowdown(std::span<const DiskWorkState> members, double seconds,
+                                                            bool is_truncated) {
+  for (const DiskWorkState& member : members) states_[member.member_index] = member;
+  std::vector<double> paces;
+  std::vector<double> rates;
+  for (const auto& [index, state] : states_) {
+    paces.push_back(get_pace(state));
+    rates.push_back(state.bytes_per_second);
+  }
+  const double typical_pace = find_typical_rate(std::move(paces));
+  const double typical_rate = find_typical_rate(std::move(rates));
+  if (typical_rate == 0) return std::nullopt;
+
+  std::map<std::uint32_t, double> previous_starts = std::exchange(delay_start_seconds_, {});
+  std::optional<DiskSlowdown> slowest;
+  for (const DiskWorkState& member : members) {
+    if (!member.has_slow_disk) continue;
+    const double relative_rate = member.bytes_per_second / typical_rate;
+    const bool is_severe = relative_rate < kMaxSevereRelativeRate && !kept_indexes_.contains(member.member_index);
+    const double pace = is_severe ? relative_rate : get_pace(member) / typical_pace;
+    if (!is_severe &&
+        (is_truncated || pace > kMaxSlowedPace || estimate_delay_seconds(member, typical_pace) < min_delay_seconds_))
+      continue;
+    const double start_seconds = previous_starts.try_emplace(member.member_index, seconds).first->second;
+    delay_start_seconds_[member.member_index] = start_seconds;
+    const double lasted_seconds = seconds - start_seconds;
+    if (lasted_seconds < kRateWindowSeconds || (1 - pace) * lasted_seconds < kMinLostDelayFraction * min_delay_seconds_)
+      continue;
+    if (!slowest || relative_rate < slowest->relative_rate)
+      slowest = DiskSlowdown{member.member_index, relative_rate, is_severe};
+  }
+  return slowest;
+}
+
+}  // namespace pipesort::coordinator
