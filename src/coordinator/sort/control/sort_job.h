@@ -3,8 +3,8 @@
 #include <memory>
 #include <optional>
 
-#include "coordinator/protection/pre_commit.h"
 #include "coordinator/sort/control/round_controller.h"
+#include "coordinator/sort/control/sort_commit.h"
 #include "coordinator/sort/forecast/sort_forecast.h"
 #include "coordinator/sort/groups/bucket_holders.h"
 
@@ -43,28 +43,19 @@ class SortJob final : public Job {
   std::uint32_t count_recovery_rounds() const;
   void prescribe_ranges(pb::RoundPlan& plan);
 
-  void start_commit();
-  bool can_redo_scattered_partitions() const;
-  void handle_pre_commit(PreCommitResult result);
-
   ResumableJobContext& context_;
   const pb::SortRequest request_;
   SortParameters parameters_;
   pb::SortProgress progress_;
-  // An earlier leader has started a recovery round.
-  const bool was_resumed_;
   bool is_admitted_;
   BucketHolders holders_{context_, parameters_, progress_};
   bool has_ended_distribution_ = false;
-  // At most one of these two exists.
+  // At most one of these two runs.
   std::unique_ptr<RoundController> round_;
-  std::unique_ptr<PreCommit> pre_commit_;
-  // Their output could not be protected, and has been sorted again once.
-  std::set<std::string> isolated_workers_;
+  SortCommit commit_{context_, parameters_, progress_, [this] { choose_next_step(); }};
   std::uint32_t aborted_round_count_ = 0;
   // The runs that the latest round has discarded. The workers may still report their space as used.
   double discarded_run_bytes_ = 0;
-  bool has_redone_scattered_partitions_ = false;
   std::optional<double> wait_start_seconds_;
   SortForecast forecast_{context_, parameters_, progress_};
   BreakdownRecorder breakdown_{context_, parameters_, progress_};
