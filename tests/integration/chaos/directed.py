@@ -53,6 +53,7 @@ def make_fault(input_name, exchange_route, inject, *events, **options):
     return DirectedFault(input_name, exchange_route, inject, frozenset(events), **options)
 
 
+IN_FIRST_PASS = {"pass_count": 0.5, "disk_bandwidth": "2MB/s"}
 IN_SECOND_PASS = {"pass_count": SECOND_PASS, "disk_bandwidth": "2MB/s"}
 DIRECTED_FAULTS = {
     "lost_sampler": make_fault("put-small", "direct", pause_worker, "round_restarted"),
@@ -62,7 +63,8 @@ DIRECTED_FAULTS = {
     # These need requests that are much smaller than the input.
     "late_lost_sender": make_fault("put-large", "deferred", crash_worker, "round_truncated", **IN_SECOND_PASS),
     "late_lost_parity": make_fault("put-parity", "deferred", crash_worker, "input_rebuilt", **IN_SECOND_PASS),
-    "late_lost_input": make_fault("import-single", "deferred", crash_worker, "round_truncated", **IN_SECOND_PASS),
+    "lost_holder": make_fault("put-large", "grouped", crash_worker, "buckets_lost", **IN_FIRST_PASS),
+"late_lost_input": make_fault("import-single", "deferred", crash_worker, "round_truncated", **IN_SECOND_PASS),
 }
 
 

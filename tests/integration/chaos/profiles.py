@@ -77,6 +77,17 @@ REREADING = Profile(
     directed_faults=("late_lost_sender", "late_lost_input", "late_lost_parity"),
 )
 
+# Two racks form two groups, whose buckets exceed the memory.
+MERGE_GROUPS = Profile(
+    "merge_groups",
+    (64, 72, 64, 72, 80, 64),
+    "20MB/s",
+    {"threads": 2, "racks": 2},
+    exchange_routes=("grouped",),
+    must_spill=True,
+    directed_faults=("lost_holder",),
+)
+
 # Each stage has several threads, on all workers but one.
 FAST_WORKERS = Profile(
     "fast_workers",
@@ -93,4 +104,4 @@ SHARED_WORKERS = Profile(
     "shared_workers", (3072,) * 5, "20MB/s", {"threads": 2}, is_shared=True, merges=MergeSettings()
 )
 
-PROFILES = (SHARED_WORKERS, SMALL_WORKERS, SLOW_NETWORK, REREADING, FAST_WORKERS)
+PROFILES = (SHARED_WORKERS, SMALL_WORKERS, SLOW_NETWORK, REREADING, MERGE_GROUPS, FAST_WORKERS)

@@ -40,7 +40,7 @@ def test_help_lists_the_documented_distributions():
 
 
 @pytest.mark.parametrize(
-    "node_count, exchange", [(1, "auto"), (3, "auto"), (8, "auto"), (1, "two-hop"), (7, "two-hop")]
+    "node_count, exchange", [(1, "auto"), (3, "auto"), (8, "auto"), (1, "two-hop"), (7, "two-hop"), (5, "grouped")]
 )
 def test_every_distribution(start_cluster, node_count, exchange):
     cluster = start_cluster(nodes=node_count, disks=2, memory=SMALL_MEMORY)
