@@ -15,6 +15,12 @@ called the accumulator.
 
 - [merge-groups](merge-groups.md): Slices, holders and buckets, which limit what a fault costs.
 - [exchange-choice](exchange-choice.md): When the planner uses merge groups.
+- [disk-slowdowns-in-groups](disk-slowdowns-in-groups.md): Ending a round for disks that have slowed down.
+
+## Compression
+
+- [byte-addressing](byte-addressing.md): Why only compressed files state their size, and the two layers of readers.
+- [compressed-datasets](compressed-datasets.md): The codec, the frame format, and when the exchange compresses.
 
 ## Rereading and merging
 
@@ -90,6 +96,9 @@ called the accumulator.
 
 - [transport-and-tls](transport-and-tls.md): One event loop for up to 999 peers.
 - [exchange-flow-control](exchange-flow-control.md): Grants, and many senders to one receiver.
+- [fair-grants](fair-grants.md): The order of grants that makes senders behind full uplinks finish together.
+- [own-pages](own-pages.md): Passing a member's pages to itself without a copy.
+- [thread-count](thread-count.md): Halving a worker's threads, and surviving the thread limit.
 - [two-hop-exchange](two-hop-exchange.md): Relays for large clusters of small workers. **Partly removed.** Its recovery by epochs has been removed.
 - [event-loop-shards](event-loop-shards.md): Spreading connections over threads.
 - [tls-record-layer](tls-record-layer.md): TLS records without copies.
@@ -104,9 +113,14 @@ called the accumulator.
 - [forecast](forecast.md): The forecast of a running sort. **Partly removed.** Its own model of time has been removed.
 - [forecast-pace](forecast-pace.md): Correcting the forecast by the measured pace. **Partly removed.** The forecast no longer decides about recovery.
 - [forecast-errors](forecast-errors.md): Why the forecast was more than 10% wrong with a slow disk, a slow link or rebuilt input.
+- [forecast-tails](forecast-tails.md): Why the forecast ran out long before the end of a sort.
+- [breakdown](breakdown.md): Measuring where a sort's time goes, and whether it names the true causes.
 
 ## Keys and partitions
 
+- [schemas](schemas.md): Field names, copybooks, encodings and CSV, checked against GnuCOBOL.
+- [filters](filters.md): Conditions, invalid numbers, omitted keys and the proof of conservation.
+- [dataset-patterns](dataset-patterns.md): Where `'night-*'` is expanded, and how a lookup merges its datasets.
 - [typed-keys](typed-keys.md): Numbers and EBCDIC text as keys.
 - [unique-keys](unique-keys.md): Keeping one record of each key.
 - [key-index](key-index.md): Lookups in three reads.
@@ -117,15 +131,18 @@ called the accumulator.
 - [input-checks](input-checks.md): Refusing files that are not a finished set of records.
 - [import-and-export](import-and-export.md): What `import` and `export` refuse.
 - [import-with-parity](import-with-parity.md): Copying imported files into an evenly spread dataset with parity, also with a slow disk or saturated uplinks.
-- [export-fencing](export-fencing.md): Keeping a paused worker from damaging an export.
-- [export-replacement-and-removal](export-replacement-and-removal.md): Replacing and removing exports.
+- [export-generations](export-generations.md): Exports as immutable generations. This is the current design.
+- [export-fencing](export-fencing.md): Keeping a paused worker from damaging an export. **Removed.** Generations have replaced it.
+- [export-replacement-and-removal](export-replacement-and-removal.md): Replacing and removing exports. **Removed.** Generations have replaced it.
 - [mount](mount.md): Datasets as read-only files.
 - [dataset-job-speed](dataset-job-speed.md): The speed of `generate`, `verify`, `export`, `import` and `repair`.
 - [stream-scheduling](stream-scheduling.md): The speed of `get` to a stream, and of `put`.
 
 ## Jobs, coordinators and the catalog
 
-- [repeated-jobs](repeated-jobs.md): When a repeated job may report success.
+- [job-descriptors](job-descriptors.md): One descriptor for each kind of job, and the parts of the job runner.
+- [job-ids](job-ids.md): A job ID as one client's idempotency key, repeated imports as jobs, and tickets against delayed requests.
+- [repeated-jobs](repeated-jobs.md): When a repeated job may report success. **Partly removed.** Attempts have no suffix, and no tasks run outside a job.
 - [jobs-on-one-name](jobs-on-one-name.md): The order of jobs that write the same dataset.
 - [several-jobs-at-once](several-jobs-at-once.md): Small jobs and repair beside a large job.
 - [catalog-on-etcd](catalog-on-etcd.md): Atomic commits and leader election on etcd.
@@ -137,6 +154,7 @@ called the accumulator.
 ## Security
 
 - [named-clients](named-clients.md): Tokens, roles and the audit log.
+- [listed-tokens](listed-tokens.md): Tokens that the catalog lists, and one catalog for each worker.
 - [token-limits-and-leases](token-limits-and-leases.md): Limits of a token, and permissions that end with their lease.
 - [catalog-encryption](catalog-encryption.md): Keeping record keys out of etcd.
 - [request-limits-and-fuzzing](request-limits-and-fuzzing.md): Limits on requests, and what fuzzing found.
@@ -164,6 +182,7 @@ called the accumulator.
 - [small-clusters-0.4.0](small-clusters-0.4.0.md): Times and peak memory of sorts on 8 and 16 workers.
 - [comparison-0.3.0-0.4.0](comparison-0.3.0-0.4.0.md): Wall time and CPU time of healthy sorts, alternating between the two releases.
 - [comparison-0.4.0-0.4.1](comparison-0.4.0-0.4.1.md): The ordinary night on both releases, alternately, and a regression that the comparison found.
+- [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md): What the fixes after 0.4.1 cost.
 
 ## Tests and checks
 
@@ -185,6 +204,7 @@ called the accumulator.
 
 ## The code
 
+- [contradictions-and-exceptions](contradictions-and-exceptions.md): Contradictions in the manual of 0.4.1, and its exceptions to the promises.
 - [design-review](design-review.md): Duplicated and unused code.
 - [data-path-review-0.4.0](data-path-review-0.4.0.md): A reading of the changes of 0.4.0 to the worker, storage, sort, exchange and I/O layers.
 - [restructuring](restructuring.md): Whether dividing the code into layers changed its speed.
@@ -193,4 +213,4 @@ called the accumulator.
 
 ## Bugs
 
-[bugs/](bugs/README.md) has one entry for each bug of release 0.4.1.
+[bugs/](bugs/README.md) has one entry for each bug of release 0.4.1, and [five faults of 0.5.0](bugs/faults-of-0.5.0.md).

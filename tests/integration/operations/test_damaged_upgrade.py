@@ -1,7 +1,7 @@
 """A dataset that release 0.4.1 has published with wrong parity, after a recovery round.
 
-With that release as PIPESORT_BINARY, `PYTHONPATH=bench python3 tests/integration/operations/test_damaged_upgrade.py` writes the
-archive.
+With that release as PIPESORT_BINARY, this command writes the archive:
+`PYTHONPATH=bench python3 tests/integration/operations/test_damaged_upgrade.py`
 """
 
 import os

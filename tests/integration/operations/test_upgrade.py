@@ -1,6 +1,7 @@
 """The catalog, disks and local cluster files that release 0.2.0 wrote open whole.
 
-With that release as PIPESORT_BINARY, `PYTHONPATH=bench python3 tests/integration/operations/test_upgrade.py` writes the archive.
+With that release as PIPESORT_BINARY, this command writes the archive:
+`PYTHONPATH=bench python3 tests/integration/operations/test_upgrade.py`
 """
 
 import tempfile

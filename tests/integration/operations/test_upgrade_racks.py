@@ -1,7 +1,7 @@
 """A dataset that release 0.4.1 has written on two equal racks, one of which has doubled since.
 
-With that release as PIPESORT_BINARY, `PYTHONPATH=bench python3 tests/integration/operations/test_upgrade_racks.py` writes the
-archive.
+With that release as PIPESORT_BINARY, this command writes the archive:
+`PYTHONPATH=bench python3 tests/integration/operations/test_upgrade_racks.py`
 """
 
 import tempfile

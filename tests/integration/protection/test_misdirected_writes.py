@@ -1,7 +1,7 @@
 """A sector with other valid records is noticed, also if each record ends with its own CRC.
 
-With release 0.4.1 as PIPESORT_BINARY, `PYTHONPATH=bench python3 tests/integration/protection/test_misdirected_writes.py` writes
-the archive.
+With release 0.4.1 as PIPESORT_BINARY, this command writes the archive:
+`PYTHONPATH=bench python3 tests/integration/protection/test_misdirected_writes.py`
 """
 
 import os
