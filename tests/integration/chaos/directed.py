@@ -60,11 +60,11 @@ DIRECTED_FAULTS = {
     "lost_relay": make_fault("put-small", "two-hop", cut_all_peer_links, "member_evicted", "round_truncated"),
     "early_lost_input": make_fault("put-single", "direct", cut_all_peer_links, "round_truncated"),
     "full_receiver": make_fault("put-large", "direct", fill_disks, "task_failed", pass_count=0, disk_bandwidth="4MB/s"),
+    "lost_holder": make_fault("put-large", "grouped", crash_worker, "buckets_lost", **IN_FIRST_PASS),
     # These need requests that are much smaller than the input.
     "late_lost_sender": make_fault("put-large", "deferred", crash_worker, "round_truncated", **IN_SECOND_PASS),
     "late_lost_parity": make_fault("put-parity", "deferred", crash_worker, "input_rebuilt", **IN_SECOND_PASS),
-    "lost_holder": make_fault("put-large", "grouped", crash_worker, "buckets_lost", **IN_FIRST_PASS),
-"late_lost_input": make_fault("import-single", "deferred", crash_worker, "round_truncated", **IN_SECOND_PASS),
+    "late_lost_input": make_fault("import-single", "deferred", crash_worker, "round_truncated", **IN_SECOND_PASS),
 }
 
 
