@@ -6,6 +6,7 @@
 #include "coordinator/store/job_history.h"
 #include "storage/parity/topology.h"
 #include "util/error.h"
+#include "util/job_reference.h"
 #include "util/request_lists.h"
 
 namespace pipesort::coordinator::simulation {
@@ -210,7 +211,9 @@ class FaultHistory {
   }
 
   void check_status(const pb::JobStatus& status) const {
-    const pb::JobRecord* record = cluster_.store.find_job(status.job_id());
+    // The key of the record. All jobs have one owner.
+    const pb::JobRecord* record =
+        cluster_.store.find_job(status.attempt() == 1 ? status.job_id() : format_job_reference(status));
     if (record == nullptr || (is_terminal_state(status.state()) && status.state() != record->status().state())) {
       throw InvariantViolation("P1: a client saw a state that the catalog does not have");
     }
