@@ -29,6 +29,16 @@ TEST_F(BlockChecksumsTest, DetectsBlockThatChangedAfterItsCrcWasComputed) {
   EXPECT_THROW(verify_blocks(checksums_, 0, bytes_), CorruptionError);
 }
 
+TEST_F(BlockChecksumsTest, UsesKnownCrc32cValues) {
+  DualCrc crc;
+  crc.add_bytes(Bytes(bytes_).first(kChecksumBlockSize));
+  const std::vector<std::optional<std::uint32_t>> known_crcs = {crc.crc32};
+  const std::vector<std::uint32_t> crc32c_values = {crc.crc32c};
+  const std::vector<std::byte> other_bytes(kChecksumBlockSize);
+  extend_checksums(checksums_, other_bytes, {known_crcs, crc32c_values});
+  verify_blocks(checksums_, 0, Bytes(bytes_).first(kChecksumBlockSize));
+}
+
 TEST_F(BlockChecksumsTest, IgnoresKnownCrcsAfterAPartialBlock) {
   const std::vector<std::optional<std::uint32_t>> known_crcs = {
       compute_crc32(Bytes(bytes_).subspan(100, kChecksumBlockSize))};
