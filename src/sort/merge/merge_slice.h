@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -41,7 +42,10 @@ class MergeSlice {
   }
 
   // Frees the pages that the slice has used up, as soon as all earlier slices have been released too.
-  void release_pages() { used_pages_.reset(); }
+  void release_pages() {
+    if (used_pages_) ++*release_barrier_;
+    used_pages_.reset();
+  }
 
  private:
   friend class RunMerger;
@@ -60,6 +64,7 @@ class MergeSlice {
   std::vector<PackedRange> packed_ranges_;
   std::size_t record_count_ = 0;
   std::shared_ptr<UsedPages> used_pages_;
+  std::atomic<std::uint64_t>* release_barrier_ = nullptr;
 };
 
 }  // namespace pipesort::sort

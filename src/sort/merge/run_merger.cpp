@@ -75,6 +75,8 @@ void RunMerger::begin_slice(MergeSlice& slice) {
   slice.record_count_ = 0;
   slice.used_pages_ = std::make_shared<MergeSlice::UsedPages>();
   if (const auto previous_pages = last_used_pages_.lock()) previous_pages->next = slice.used_pages_;
+  slice.release_barrier_ = &release_barrier_;
+  ++release_barrier_;
   last_used_pages_ = slice.used_pages_;
 }
 

@@ -99,6 +99,10 @@ class RunMerger {
   const std::size_t pivot_stride_;
   std::vector<Search> searches_;
   std::weak_ptr<MergeSlice::UsedPages> last_used_pages_;
+  // Incremented before a slice is released, and after last_used_pages_ is locked. A lock() that fails is a relaxed
+  // load, and would not order the reads of the released slice before the reuse of pages that it shared with the next
+  // one.
+  std::atomic<std::uint64_t> release_barrier_ = 0;
   // Room for the pivot of each cursor.
   std::vector<std::byte> unpacked_pivots_;
   std::vector<std::byte> last_bound_;
