@@ -16,17 +16,20 @@ pb::StageTime make_stage_time(const std::string& stage, double busy_seconds) {
 
 // Returns the heap for the records of a block, their two transposed forms, their compressed form, the state of zstd,
 // and the prefixes and ordinals of a packed block; or for the copy of a record that ends a slice.
-std::size_t get_block_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes) {
+std::size_t get_block_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes,
+                                 CompressionMode compression) {
   const std::size_t page_size = choose_page_layout(format.get_tagged_size(), 100 * batch_bytes).page_size;
   if (page_size > kMaxCompressedPageSize) return page_size;
-  return kMaxBlockExpansion * (6 * page_size + page_size / format.get_tagged_size() * 2 * sizeof(std::uint64_t));
+  const std::size_t codec_bytes = compression == CompressionMode::kOff ? 0 : 6 * page_size;
+  return kMaxBlockExpansion * (codec_bytes + page_size / format.get_tagged_size() * 2 * sizeof(std::uint64_t));
 }
 
 }  // namespace
 
-std::size_t get_sort_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes) {
+std::size_t get_sort_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes,
+                                CompressionMode compression) {
   return batch_bytes / format.get_tagged_size() * RecordSorter::kHeapBytesPerRecord +
-         get_block_heap_bytes(format, batch_bytes);
+         get_block_heap_bytes(format, batch_bytes, compression);
 }
 
 std::size_t get_merge_heap_bytes(const record::SortKeyFormat& format, const RunStoreSettings& settings) {
@@ -35,7 +38,8 @@ std::size_t get_merge_heap_bytes(const record::SortKeyFormat& format, const RunS
   const std::size_t record_count = choose_max_slice_record_count(format, settings);
   return settings.merge_thread_count *
              (record_count * RecordSorter::kHeapBytesPerRecord + range_count * sizeof(PackedRange)) +
-         get_max_spill_thread_count(settings.merge_thread_count) * get_block_heap_bytes(format, settings.batch_bytes);
+         get_max_spill_thread_count(settings.merge_thread_count) *
+             get_block_heap_bytes(format, settings.batch_bytes, settings.compression);
 }
 
 std::uint64_t estimate_record_capacity(const record::SortKeyFormat& format, const RunStoreSettings& settings) {

@@ -46,7 +46,8 @@ struct MergeResult {
 };
 
 // Returns the heap bytes, outside the arena, that one thread uses inside add_batch().
-std::size_t get_sort_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes);
+std::size_t get_sort_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes,
+                                CompressionMode compression = CompressionMode::kAuto);
 
 // Returns the heap bytes that all merge threads, or all spills, use in a store of at most settings.memory_bytes.
 std::size_t get_merge_heap_bytes(const record::SortKeyFormat& format, const RunStoreSettings& settings);
