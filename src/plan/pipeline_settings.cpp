@@ -41,8 +41,8 @@ constexpr std::size_t kDataBytesPerIndexByte = 1500;
 constexpr std::size_t kServiceReserveBytes = 4 * kMiB;
 constexpr std::size_t kRequestGranularity = 64 * kKiB;
 constexpr std::size_t kChunksPerRequest = 4;
-// A shorter seek is only a latency, which concurrent requests overlap. Larger requests would leave the CPU cache, and
-// would be too few for the threads; see journal/many-cores.md.
+// A shorter seek is only a latency, which concurrent requests overlap. Each spill thread reserves a request, so larger
+// ones would leave room for too few threads; see journal/many-cores.md.
 constexpr double kMaxFlashLatencySeconds = 0.0005;
 constexpr std::size_t kMaxFlashRequestBytes = 4 * kMiB;
 // Extents are the units that get a step, and each step should get a few from every disk.
@@ -86,7 +86,9 @@ std::size_t choose_request_bytes(const DiskSummary& disks, std::size_t usable_by
   const double io_bytes = 3.5 * static_cast<double>(shape.bytes_per_member);
   const auto balanced_bytes =
       static_cast<std::size_t>(std::sqrt(io_bytes * disks.seek_bytes / static_cast<double>(8 * disks.count)));
-  const std::size_t device_bytes = disks.max_seek_seconds < kMaxFlashLatencySeconds ? kMaxFlashRequestBytes : 32 * kMiB;
+  const bool spills_to_flash =
+      disks.max_seek_seconds < kMaxFlashLatencySeconds && shape.get_range_bytes() > usable_bytes;
+  const std::size_t device_bytes = spills_to_flash ? kMaxFlashRequestBytes : 32 * kMiB;
   const std::size_t max_bytes = std::min(device_bytes, usable_bytes / (11 * std::max<std::size_t>(disks.count, 4)));
   const std::size_t bytes = std::min(std::max(balanced_bytes, kMiB), max_bytes);
   return std::max({round_up(shape.record_size, kIoAlignment), round_down(bytes, kRequestGranularity),
@@ -204,6 +206,11 @@ std::size_t choose_thread_count(double disk_rate, double thread_rate, std::size_
                                  std::max<std::size_t>(1, max_count));
 }
 
+// A sort runs in the reserve only if its records fit there uncompressed, so the codec's heap would be wasted.
+sort::CompressionMode choose_run_compression(const RoundShape& shape) {
+  return shape.reserve_bytes > 0 ? sort::CompressionMode::kOff : sort::CompressionMode::kAuto;
+}
+
 void choose_heap_bytes(const record::SortKeyFormat& format, const DiskSummary& disks, const RoundShape& shape,
                        std::size_t arena_bytes, PipelineSettings& settings) {
   const std::size_t connection_count =
@@ -213,12 +220,14 @@ void choose_heap_bytes(const record::SortKeyFormat& format, const DiskSummary& d
       round_up(shape.member_count * kMemberOverheadBytes + connection_count * kPeerOverheadBytes, kIoAlignment);
   const std::size_t index_bytes = std::min(shape.bytes_per_member / kDataBytesPerIndexByte, arena_bytes / 3);
   const std::size_t batch_bytes = settings.batch_page_count * settings.page_bytes;
-  settings.sort_heap_bytes =
-      round_up(index_bytes + settings.sort_thread_count * sort::get_sort_heap_bytes(format, batch_bytes) +
-                   sort::get_merge_heap_bytes(format, {.memory_bytes = arena_bytes,
-                                                       .batch_bytes = batch_bytes,
-                                                       .merge_thread_count = settings.merge_thread_count}),
-               kIoAlignment);
+  settings.sort_heap_bytes = round_up(
+      index_bytes +
+          settings.sort_thread_count * sort::get_sort_heap_bytes(format, batch_bytes, choose_run_compression(shape)) +
+          sort::get_merge_heap_bytes(format, {.memory_bytes = arena_bytes,
+                                              .batch_bytes = batch_bytes,
+                                              .merge_thread_count = settings.merge_thread_count,
+                                              .compression = choose_run_compression(shape)}),
+      kIoAlignment);
 }
 
 // Returns the memory of the accumulator. It also gets what the records leave of `free_bytes`, because a larger window
@@ -405,6 +414,7 @@ sort::RunStoreSettings make_run_store_settings(const PipelineSettings& settings,
           .spill_queue_bytes = settings.queued_write_count * settings.request_bytes,
           .read_request_bytes = 2 * settings.request_bytes,
           .seek_bytes = settings.seek_bytes,
+          .compression = choose_run_compression(shape),
           .expected_bytes = shape.get_range_bytes() / shape.record_size * (shape.record_size + record::kOrdinalSize),
           .input_record_count = shape.bytes_per_member / shape.record_size * shape.member_count};
 }
