@@ -206,6 +206,35 @@ std::size_t choose_thread_count(double disk_rate, double thread_rate, std::size_
                                  std::max<std::size_t>(1, max_count));
 }
 
+void choose_threads(const pb::NodeHardware& hardware, const DiskSummary& disks, std::size_t arena_bytes,
+                    PipelineSettings& settings) {
+  // Each further thread takes memory from retained runs.
+  const std::size_t max_thread_count = std::min<std::size_t>(hardware.thread_count(), arena_bytes / (64 * kMiB));
+  settings.partition_thread_count = choose_thread_count(disks.total_rate, kPartitionRate, max_thread_count / 2);
+  settings.sort_thread_count = choose_thread_count(disks.total_rate, kSortRate, max_thread_count);
+  settings.merge_thread_count = choose_thread_count(disks.total_rate, kMergeRate, max_thread_count / 2);
+  // Each partition thread holds a chunk, and the disks' own buffers suffice for two.
+  settings.chunk_buffers_per_disk += subtract_saturating(settings.partition_thread_count, 2) / disks.count;
+}
+
+void choose_pages(std::size_t arena_bytes, const RoundShape& shape, PipelineSettings& settings) {
+  settings.page_bytes = shape.page_bytes;
+  const auto count_pages = [&](std::size_t bytes) { return divide_rounding_up(bytes, settings.page_bytes); };
+  const bool has_open_pages = settings.page_bytes >= 2 * (shape.record_size + record::kOrdinalSize);
+  const std::size_t open_page_count = has_open_pages ? shape.get_target_count() * settings.partition_thread_count : 0;
+  settings.held_page_count =
+      choose_held_page_count(shape.relay ? shape.relay->group_count : shape.get_target_count(), shape, arena_bytes);
+  // With uniform keys the open pages fill at about the same time.
+  settings.send_page_count = open_page_count + std::max(open_page_count / 2, settings.held_page_count) +
+                             count_pages(choose_send_queue_bytes(settings.request_bytes, arena_bytes, shape));
+  settings.batch_page_count = count_pages(choose_batch_bytes(arena_bytes, settings.sort_thread_count, shape));
+  settings.receive_page_count = settings.batch_page_count * (settings.sort_thread_count + 1);
+  if (shape.relay) {
+    settings.relay_receive_page_count = settings.batch_page_count;
+    settings.relay_held_page_count = choose_held_page_count(shape.relay->group_size, shape, arena_bytes / 4);
+  }
+}
+
 // A sort runs in the reserve only if its records fit there uncompressed, so the codec's heap would be wasted.
 sort::CompressionMode choose_run_compression(const RoundShape& shape) {
   return shape.reserve_bytes > 0 ? sort::CompressionMode::kOff : sort::CompressionMode::kAuto;
@@ -322,30 +351,8 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   PipelineSettings settings;
   settings.request_bytes = choose_request_bytes(disks, shape.reserve_bytes > 0 ? arena_bytes / 2 : arena_bytes, shape);
   choose_chunks(disks.count, arena_bytes, shape, settings);
-
-  settings.page_bytes = shape.page_bytes;
-  const auto count_pages = [&](std::size_t bytes) { return divide_rounding_up(bytes, settings.page_bytes); };
-  // Each further thread takes memory from retained runs.
-  const std::size_t max_thread_count = std::min<std::size_t>(hardware.thread_count(), arena_bytes / (64 * kMiB));
-  settings.partition_thread_count = choose_thread_count(disks.total_rate, kPartitionRate, max_thread_count / 2);
-  settings.sort_thread_count = choose_thread_count(disks.total_rate, kSortRate, max_thread_count);
-  settings.merge_thread_count = choose_thread_count(disks.total_rate, kMergeRate, max_thread_count / 2);
-  // Each partition thread holds a chunk, and the disks' own buffers suffice for two.
-  settings.chunk_buffers_per_disk += subtract_saturating(settings.partition_thread_count, 2) / disks.count;
-  const bool has_open_pages = settings.page_bytes >= 2 * (shape.record_size + record::kOrdinalSize);
-  const std::size_t open_page_count = has_open_pages ? shape.get_target_count() * settings.partition_thread_count : 0;
-  settings.held_page_count =
-      choose_held_page_count(shape.relay ? shape.relay->group_count : shape.get_target_count(), shape, arena_bytes);
-  // With uniform keys the open pages fill at about the same time.
-  settings.send_page_count = open_page_count + std::max(open_page_count / 2, settings.held_page_count) +
-                             count_pages(choose_send_queue_bytes(settings.request_bytes, arena_bytes, shape));
-  settings.batch_page_count = count_pages(choose_batch_bytes(arena_bytes, settings.sort_thread_count, shape));
-  settings.receive_page_count = settings.batch_page_count * (settings.sort_thread_count + 1);
-  if (shape.relay) {
-    settings.relay_receive_page_count = settings.batch_page_count;
-    settings.relay_held_page_count = choose_held_page_count(shape.relay->group_size, shape, arena_bytes / 4);
-  }
-
+  choose_threads(hardware, disks, arena_bytes, settings);
+  choose_pages(arena_bytes, shape, settings);
   settings.seek_bytes = static_cast<std::size_t>(disks.seek_bytes);
   settings.queued_write_count = std::max<std::size_t>(disks.count, 2) + 2;
   choose_stripes(arena_bytes, shape, settings);

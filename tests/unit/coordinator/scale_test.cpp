@@ -261,7 +261,7 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
     std::uint64_t record_count = 0;
     std::vector<std::uint32_t> slice_indexes = std::move(held_slices_[spec.member_index()]);
     std::ranges::sort(slice_indexes);
-    slice_indexes.erase(std::ranges::unique(slice_indexes).begin(), slice_indexes.end());
+    slice_indexes.erase(std::unique(slice_indexes.begin(), slice_indexes.end()), slice_indexes.end());
     for (const std::uint32_t slice_index : slice_indexes) {
       pieces.add_slice_indexes(slice_index);
       record_count += slices.count_records(slice_index);
