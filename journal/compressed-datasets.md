@@ -3,7 +3,7 @@
 **Problem.** Sorts wait for disks and uplinks, and card transactions compress well, but only runs were compressed, with LZ4. On such records Spark with
 compressed input and output was as fast as release 0.5.0.
 
-All figures are from one 32-core machine that other builds and tests kept at a load of 25 to 130. Each is one run.
+All figures are from one 32-core machine that other builds and tests kept at a load of 25 to 130. Each is one run, unless two are given.
 
 ## The codec
 
@@ -68,14 +68,33 @@ links with a long round trip.
 `bench/scenario_benchmark.py --distribution transactions --protection "--parity --compress"`, against `--distribution uniform --protection=--parity`: 16
 workers with emulated disks and links, in seconds. "3.9 times" adds `--input-mb 117 --memory-mb 90`, and "uplinks" `--racks 8`. Every output was verified.
 
-| | 1.6 times the memory | 3.9 times | 1.6 times, uplinks |
-| --- | --- | --- | --- |
-| Incompressible records | 61.8 | 85.3 | 87.1 |
-| Compressed input, output and parity | 25.7 | 41.2 | 56.3 |
-| Also runs as frames, and a compressed exchange | | 32.3 | 32.2 |
+| | 1.6 times the memory | 3.9 times | 1.6 times, uplinks | 3.9 times, uplinks |
+| --- | --- | --- | --- | --- |
+| Incompressible records | 61.8 | 85.3, 85.7 | 87.1, 86.3 | 89.9 |
+| Compressed input, output and parity | 25.7 | 41.2 | 56.3 | |
+| Also runs as frames, and a compressed exchange | 20.2 | 32.3 | 32.2 | 35.3 |
+| Only those two, with plain datasets | 48.2 | | | |
 
 The last two changes were measured together. At 3.9 times, spills fell from 0.33 to 0.22 of the input, and rereads by half. Behind uplinks, the links
 carried 0.75 instead of 1.36 bytes for each input byte, and the exchange took 15.9 instead of 39.1 s.
+
+`transactions-encrypted` came within 1.02 times, and `transactions-mixed` within 1.14 times, the time of incompressible records divided by their ratio.
+Incompressible records with `--compress` took 1% longer than without.
+
+Where the CPU is the limit, readers pay for it. These are seconds for 1 GB of transactions with parity, on six workers whose disks are a tmpfs, twice each.
+The input took 37.6% of its size, and the sorted output 34.5%.
+
+| | Plain | Compressed |
+| --- | --- | --- |
+| `put` | 2.7, 1.7 | 2.3, 1.9 |
+| `sort` | 2.5, 2.2 | 2.8, 2.0 |
+| `get` | 0.81, 0.65 | 1.35, 1.09 |
+| `get` without one worker's files | 1.93, 0.84 | 1.43, 0.81 |
+| 2,000 lookups | 0.41, 0.42 | 1.02, 0.54 |
+| `verify` | 0.16, 0.14 | 0.58, 0.54 |
+| `export` | 0.36, 0.25 | 0.52, 0.35 |
+| `repair --scrub` | 1.9, 1.8 | 1.4, 1.0 |
+| `repair` of one worker's files | 0.97, 0.73 | 0.67, 0.53 |
 
 ## Not built
 
