@@ -235,11 +235,6 @@ void choose_pages(std::size_t arena_bytes, const RoundShape& shape, PipelineSett
   }
 }
 
-// A sort runs in the reserve only if its records fit there uncompressed, so the codec's heap would be wasted.
-sort::CompressionMode choose_run_compression(const RoundShape& shape) {
-  return shape.reserve_bytes > 0 ? sort::CompressionMode::kOff : sort::CompressionMode::kAuto;
-}
-
 void choose_heap_bytes(const record::SortKeyFormat& format, const DiskSummary& disks, const RoundShape& shape,
                        std::size_t arena_bytes, PipelineSettings& settings) {
   const std::size_t connection_count =
@@ -251,11 +246,11 @@ void choose_heap_bytes(const record::SortKeyFormat& format, const DiskSummary& d
   const std::size_t batch_bytes = settings.batch_page_count * settings.page_bytes;
   settings.sort_heap_bytes = round_up(
       index_bytes +
-          settings.sort_thread_count * sort::get_sort_heap_bytes(format, batch_bytes, choose_run_compression(shape)) +
+          settings.sort_thread_count * sort::get_sort_heap_bytes(format, batch_bytes, settings.run_compression) +
           sort::get_merge_heap_bytes(format, {.memory_bytes = arena_bytes,
                                               .batch_bytes = batch_bytes,
                                               .merge_thread_count = settings.merge_thread_count,
-                                              .compression = choose_run_compression(shape)}),
+                                              .compression = settings.run_compression}),
       kIoAlignment);
 }
 
@@ -373,6 +368,8 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   const std::size_t fetch_bytes = choose_fetch_buffers(shape, arena_bytes, settings);
   settings.early_chunk_buffers_per_disk =
       count_early_buffers(disks.count, stage_bytes - exchange_bytes, shape, settings);
+  // A sort runs in the reserve only if its records fit there uncompressed.
+  if (!shape.may_compress_runs || shape.reserve_bytes > 0) settings.run_compression = sort::CompressionMode::kOff;
   choose_heap_bytes(format, disks, shape, arena_bytes, settings);
   const std::size_t relay_bytes =
       (settings.relay_receive_page_count + settings.relay_held_page_count) * settings.page_bytes;
@@ -384,6 +381,9 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   reserved_bytes += choose_parity_rows(
       shape, arena_bytes, arena_bytes - std::min(arena_bytes, reserved_bytes + min_run_memory_bytes), settings);
   if (reserved_bytes + min_run_memory_bytes > arena_bytes) {
+    if (RoundShape uncompressed_shape = shape; std::exchange(uncompressed_shape.may_compress_runs, false)) {
+      return choose_pipeline_settings(hardware, uncompressed_shape);
+    }
     if (RoundShape smaller_shape = shape; std::exchange(smaller_shape.has_rebuilt_input, false)) {
       return choose_pipeline_settings(hardware, smaller_shape);
     }
@@ -421,7 +421,7 @@ sort::RunStoreSettings make_run_store_settings(const PipelineSettings& settings,
           .spill_queue_bytes = settings.queued_write_count * settings.request_bytes,
           .read_request_bytes = 2 * settings.request_bytes,
           .seek_bytes = settings.seek_bytes,
-          .compression = choose_run_compression(shape),
+          .compression = settings.run_compression,
           .expected_bytes = shape.get_range_bytes() / shape.record_size * (shape.record_size + record::kOrdinalSize),
           .input_record_count = shape.bytes_per_member / shape.record_size * shape.member_count};
 }

@@ -58,6 +58,7 @@ struct RoundShape {
   // In those, the groups or members among which a sender divides its records, and the memory of the bucket store.
   std::size_t target_count = 0;
   std::size_t bucket_store_bytes = 0;
+  bool may_compress_runs = true;
 
   std::size_t get_target_count() const { return kind == pb::direct_round ? member_count : target_count; }
   std::uint64_t get_range_bytes() const {
@@ -107,6 +108,7 @@ struct PipelineSettings {
   std::size_t batch_page_count = 0;
   // Memory for sorted batches. What it holds at the barrier is never written to a run.
   std::size_t run_memory_bytes = 0;
+  sort::CompressionMode run_compression = sort::CompressionMode::kAuto;
 
   // Heap and kernel memory for sorting and for the peers, by which the arena has to shrink.
   std::size_t sort_heap_bytes = 0;
@@ -130,8 +132,9 @@ struct PipelineSettings {
   std::size_t get_sample_memory_bytes() const { return run_memory_bytes / 3; }
 };
 
-// If memory is short, it omits the additional buffers for rebuilt input, and then the parity accumulator. Throws
-// RefusedError, with the memory needed, if the other stages do not fit in hardware.memory_bytes().
+// If memory is short, it omits the heap for compressing runs, then the additional buffers for rebuilt input, and then
+// the parity accumulator. Throws RefusedError, with the memory needed, if the other stages do not fit in
+// hardware.memory_bytes().
 PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, const RoundShape& shape);
 
 // `inherited_record_count` is RoundSpec.stripe_record_count.
