@@ -149,6 +149,11 @@ def observe_events(cluster, history):
     ]
 
 
+def get_attempt_key(job):
+    """All attempts of a job have its ID, so the later ones get a suffix."""
+    return job["job_id"] if job["attempt"] == 1 else f"{job['job_id']}.{job['attempt']}"
+
+
 def observe_final_jobs(workload):
     """Waits for the jobs after the faults. The checker reports what a timeout leaves behind, here and below."""
     cluster, history = workload.cluster, workload.history
@@ -161,7 +166,7 @@ def observe_final_jobs(workload):
     def have_jobs_ended():
         jobs = [job for job in cluster.run_json("jobs")["jobs"] if job["kind"] != "repair"]
         keys = ("state", "counters", "reserve_bytes")
-        history.final_jobs = {job["job_id"]: {key: job[key] for key in keys} for job in jobs}
+        history.final_jobs = {get_attempt_key(job): {key: job[key] for key in keys} for job in jobs}
         return all(job["state"] not in ("queued", "running") for job in jobs)
 
     with suppress(AssertionError):
