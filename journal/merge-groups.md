@@ -50,6 +50,15 @@ Emulated disks and links, an `-O1` build on a loaded machine, single runs of `be
 | --- | --- | --- |
 | 16 workers, a restart every 18 s | Fails after 16 rounds | 231 s, of which 56 s encode parity before the commit |
 | 50 workers, 3.9 times the memory, healthy | 167 s | 199 s |
+| The same, with a machine destroyed at 140 s | 237 s | 245 s |
+| 64 workers in 8 racks, 3.9 times the memory, a machine destroyed at 90 s | Not run | 153 s; the uplinks' limit is 76 s |
+
+So groups do not yet beat the direct exchange on 50 workers. The 46 s that the loss adds there are the failure timeout of 10 s, 5 s for the changes of rounds and the
+distribution, about 17 s in which the merge [seeks more](disk-slowdowns-in-groups.md#what-is-left) and redoes the lost range, and 11 s of encoding before the commit.
+
+The encoding is that large because a lost member's output of the whole round is abandoned, which takes one column from every parity row that has a unit of it. Two cures
+are untried. Encoding could run beside the recovery rounds, in which the other groups are idle. Or members could report each finished segment, so that a restart
+abandons only the last one.
 
 ## Failures and wrong guesses
 
