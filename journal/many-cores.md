@@ -3,7 +3,7 @@
 ## Problem
 
 On tmpfs, one worker with 16 cores sorted at a sixth of the rate of a parallel copy, and at a third of that when it spilled. More disks made it
-slower. The aim was half of the limit. **Sorts became 2 to 4 times as fast, and reach 20% to 30% of the limit, so the aim is missed.**
+slower. The aim was half of the limit. **Sorts on one worker became about 2 to 4 times as fast, and reach 20% to 30% of the limit, so the aim is missed.**
 
 ## Result
 
