@@ -69,4 +69,6 @@ abandons only the last one.
   workers had registered again.
 - **Balancing moved ranges for nothing.** With exact bucket counts, the schedule moved a few records to even out the members, and the output had more partitions than
   workers. A move now has to save a minimum time.
+- **A sort that had buckets was bound to groups.** A second reader, a model, made three such sorts fail that 0.5.0 finishes: one lacked the space for new buckets after the loss of a rack,
+  and two lacked memory on one worker. Such a sort now continues directly. Its 290 sorts of random shapes and 36 fault runs found no wrong output.
 - **The limit of 16 rounds counted rounds with progress.** With cheap faults, many rounds are normal. Now only rounds count that take less than 1% off the remaining work.

@@ -131,7 +131,8 @@ GroupRoundShapes make_group_round_shapes(const RoundShape& direct, std::size_t g
   return shapes;
 }
 
-std::uint32_t choose_bucket_step_count(const pb::NodeHardware& hardware, const GroupRoundShapes& shapes) {
+std::uint32_t choose_bucket_step_count(std::span<const pb::NodeHardware> nodes, const GroupRoundShapes& shapes) {
+  const pb::NodeHardware& hardware = *std::ranges::min_element(nodes, {}, &pb::NodeHardware::memory_bytes);
   const double range_bytes = get_tagged_bytes(shapes.merge, shapes.merge.get_range_bytes());
   const auto run_bytes = static_cast<double>(choose_pipeline_settings(hardware, shapes.merge).run_memory_bytes);
   const std::size_t usual_count =
@@ -141,7 +142,11 @@ std::uint32_t choose_bucket_step_count(const pb::NodeHardware& hardware, const G
       static_cast<std::size_t>(kBufferedStepCount * range_bytes / (kMaxRunMemoryFraction * run_bytes));
   auto step_count =
       static_cast<std::uint32_t>(std::min<std::size_t>(std::max(usual_count, needed_count), kMaxBucketStepCount));
-  while (step_count > 1 && !fit_holder_settings(hardware, shapes, step_count)) step_count /= 2;
+  // What fits also depends on each node's disks.
+  const auto fits = [&](const pb::NodeHardware& node) {
+    return fit_holder_settings(node, shapes, step_count).has_value();
+  };
+  while (step_count > 1 && !std::ranges::all_of(nodes, fits)) step_count /= 2;
   choose_holder_settings(hardware, shapes, step_count);
   return step_count;
 }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "plan/pipeline_settings.h"
 #include "proto/common.pb.h"
@@ -25,9 +26,9 @@ struct GroupRoundShapes {
 GroupRoundShapes make_group_round_shapes(const RoundShape& direct, std::size_t group_count, std::size_t max_group_size,
                                          std::size_t min_memory_bytes);
 
-// Returns the number of buckets for each member. `hardware` is that of the member with the least memory. Throws
-// RefusedError if that cannot be a holder.
-std::uint32_t choose_bucket_step_count(const pb::NodeHardware& hardware, const GroupRoundShapes& shapes);
+// Returns the number of buckets for each member. Throws RefusedError if the one of `nodes` with the least memory
+// cannot be a holder.
+std::uint32_t choose_bucket_step_count(std::span<const pb::NodeHardware> nodes, const GroupRoundShapes& shapes);
 
 // Sets all fields but the key. Throws RefusedError if the memory is too small.
 pb::HolderSpec choose_holder_settings(const pb::NodeHardware& hardware, const GroupRoundShapes& shapes,

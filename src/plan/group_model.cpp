@@ -22,7 +22,7 @@ double estimate_resident_bytes(std::span<const pb::NodeHardware> nodes, const So
   const GroupRoundShapes shapes =
       make_group_round_shapes(make_round_shape(nodes, shape, {}, pb::ExchangeRoute::direct), group_sizes.size(),
                               std::ranges::max(group_sizes), smallest.memory_bytes());
-  const std::uint32_t step_count = choose_bucket_step_count(smallest, shapes);
+  const std::uint32_t step_count = choose_bucket_step_count(nodes, shapes);
   double bytes = 0;
   for (const pb::NodeHardware& node : nodes) {
     const pb::HolderSpec holder = choose_holder_settings(node, shapes, step_count);

@@ -12,10 +12,13 @@ namespace pipesort::worker {
 namespace {
 
 void validate_update(const pb::RoundUpdate& update, const pb::RoundSpec& spec) {
+  // The ranges of a distribution round name groups, of which some may have no member left.
+  const std::size_t target_count = spec.kind() == pb::distribution_round
+                                       ? spec.group().group_count()
+                                       : static_cast<std::size_t>(spec.members_size());
   for (const pb::KeyRange& range : update.ranges()) {
-    if (std::cmp_less(range.member_index(), spec.members().size())) continue;
-    throw CorruptionError("a range has member_index={}, but member_count={}", range.member_index(),
-                          spec.members().size());
+    if (range.member_index() >= target_count)
+      throw CorruptionError("a range has member_index={}, but target_count={}", range.member_index(), target_count);
   }
   const pb::RereadPlan& plan = update.reread();
   if (plan.step_count() == 0) return;

@@ -4,6 +4,7 @@ import re
 
 import pytest
 from harness.records import assert_same_records, make_records_with_ties, sort_records
+from harness.small_disks import set_free_space, use_small_disks
 from harness.waiting import wait_until
 
 RECORDS = make_records_with_ties(1_600_000)
@@ -163,12 +164,34 @@ def test_repeated_restarts_keep_the_groups(start_cluster, options):
     assert finish_sort(cluster)["counters"]["merge_groups"] == 1
 
 
-def test_direct_sort_without_progress_continues_with_groups(start_cluster):
-    cluster = start_sort(start_cluster, exchange="auto")
+def stall_direct_rounds(cluster):
     for index in range(2):
         wait_for_fraction(cluster, "scanned_record_count", 0.05)
         cluster.restart("worker", index)
         wait_for_event(cluster, "recovery_round", index + 1)
+
+
+def test_sort_continues_directly_without_room_for_new_buckets(start_cluster):
+    cluster = start_cluster(nodes=WORKER_COUNT, disks=1, racks=2, memory="64MiB", failure_timeout="3s")
+    with use_small_disks(cluster):
+        cluster.throttle_workers("1GB/s")
+        cluster.run("generate", "input", "--records", 4_000_000, "--replicas", 2)
+        set_free_space(cluster, 275_000_000)
+        cluster.throttle_workers("4MB/s")
+        cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--replicas", 2, "--detach")
+        stall_direct_rounds(cluster)
+        wait_for_event(cluster, "merge_groups")
+        wait_for_fraction(cluster, "scanned_record_count", 0.3)
+        cluster.kill_workers_and_wait(1, 3, 5, 7)
+        cluster.throttle_workers("50MB/s")
+        counters = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]
+        assert counters["merge_groups"] == counters["buckets_discarded"] == 1
+        cluster.run("verify", "output", "--input", "input")
+
+
+def test_direct_sort_without_progress_continues_with_groups(start_cluster):
+    cluster = start_sort(start_cluster, exchange="auto")
+    stall_direct_rounds(cluster)
     events = finish_sort(cluster)["events"]
     assert ["before they made progress" in event["message"] for event in events if event["kind"] == "merge_groups"] == [
         True

@@ -241,6 +241,36 @@ void SortJob::check_round_limit() {
               progress_.round_count(), aborted_round_count_, progress_.last_fault());
 }
 
+// A sort that has buckets keeps them, unless it has chosen them itself and only a direct round still fits.
+SortAdmission SortJob::plan_exchange(WorkerList receivers) const {
+  SortParameters parameters = parameters_;
+  // A round that only tallies the input has no buckets, and the memory reserve has no room for any.
+  parameters.shape.may_use_groups =
+      !find_unfinished_ranges(progress_).ranges.empty() && context_.get_budget().reserve_bytes() == 0;
+  parameters.shape.has_stalled =
+      count_stalled_rounds(progress_) >= kMaxStalledDirectRoundCount && receivers.size() >= kMinStalledSortMemberCount;
+  const SpaceLedger& ledger = context_.get_space_ledger();
+  const double unscanned_fraction = holders_.get_unscanned_fraction();
+  const auto plan_route = [&](pb::ExchangeRoute route) {
+    parameters.shape.exchange_route = route;
+    return plan_admission(parameters, receivers, ledger, context_.get_job_id(),
+                          is_admitted_ ? std::optional(count_finished_records(progress_)) : std::nullopt,
+                          context_.find_replaced_dataset(), unscanned_fraction);
+  };
+  const pb::ExchangeRoute requested_route = parameters_.shape.exchange_route;
+  if (!holders_.has_buckets() || requested_route == pb::ExchangeRoute::grouped) return plan_route(requested_route);
+  try {
+    SortAdmission grouped = plan_route(pb::ExchangeRoute::grouped);
+    if (unscanned_fraction == 0 || ledger.get_space_factor(context_.get_job_id(), grouped.requirement) >= 1)
+      return grouped;
+    context_.add_event("buckets_discarded", "the disks have no room for the missing pieces");
+  } catch (const RefusedError& error) {
+    context_.add_event("buckets_discarded", error.what());
+  }
+  parameters.shape.may_use_groups = false;
+  return plan_route(requested_route);
+}
+
 SortAdmission SortJob::admit_round(pb::RoundPlan& plan) {
   update_avoided_workers(context_, parameters_, progress_, discarded_run_bytes_);
   const int finished_count = progress_.finished_ranges_size();
@@ -250,17 +280,7 @@ SortAdmission SortJob::admit_round(pb::RoundPlan& plan) {
   }
   plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults());
   const std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
-  SortParameters parameters = parameters_;
-  // A round that only tallies the input has no buckets, and the memory reserve has no room for any.
-  parameters.shape.may_use_groups =
-      !find_unfinished_ranges(progress_).ranges.empty() && context_.get_budget().reserve_bytes() == 0;
-  parameters.shape.has_stalled =
-      count_stalled_rounds(progress_) >= kMaxStalledDirectRoundCount && receivers.size() >= kMinStalledSortMemberCount;
-  if (holders_.has_buckets()) parameters.shape.exchange_route = pb::ExchangeRoute::grouped;
-  SortAdmission admission =
-      plan_admission(parameters, receivers, context_.get_space_ledger(), context_.get_job_id(),
-                     is_admitted_ ? std::optional(count_finished_records(progress_)) : std::nullopt,
-                     context_.find_replaced_dataset(), holders_.get_unscanned_fraction());
+  SortAdmission admission = plan_exchange(receivers);
   exclude_full_disks(admission.full_disks, context_.get_workers(), plan);
   if (!admission.full_disks.empty()) {
     const auto& [worker, disk_index] = *admission.full_disks.begin();

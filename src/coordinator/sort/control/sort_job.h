@@ -33,6 +33,7 @@ class SortJob final : public Job {
   bool is_output_complete() const;
   void wait_for_workers(const UnmetPrecondition& precondition);
   void discard_orphaned_prefixes(const pb::RoundPlan& plan);
+  SortAdmission plan_exchange(WorkerList receivers) const;
   // Removes the finished output that the next round has to sort again, and plans its members, space and exchange.
   SortAdmission admit_round(pb::RoundPlan& plan);
   // Returns null unless the round has merge groups.

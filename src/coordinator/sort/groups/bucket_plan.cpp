@@ -76,8 +76,7 @@ pb::BucketPlan create_bucket_plan(const plan::SortShape& shape, WorkerList recei
                                                          .member_count = receivers.size(),
                                                          .max_group_size = std::ranges::max(group_sizes),
                                                          .seek_bytes = find_typical_seek_bytes(nodes)});
-  buckets.set_step_count(plan::choose_bucket_step_count(std::ranges::min(nodes, {}, &pb::NodeHardware::memory_bytes),
-                                                        make_group_round_shapes(shape, receivers, buckets)));
+  buckets.set_step_count(plan::choose_bucket_step_count(nodes, make_group_round_shapes(shape, receivers, buckets)));
   return buckets;
 }
 
