@@ -51,6 +51,7 @@ called the accumulator.
 - [cpu-cost](cpu-cost.md): Where a sort's CPU time goes.
 - [cpu-at-full-rates](cpu-at-full-rates.md): The CPU time with TLS at the real rates.
 - [cpu-limits](cpu-limits.md): What limits the CPU time, and cures that gained nothing. **Partly removed.** libgcrypt has been removed.
+- [many-cores](many-cores.md): Parallel spills, the serial parts of the merge, and the roofline of a sort on tmpfs.
 - [sort-file-on-tmpfs](sort-file-on-tmpfs.md): Why `sort-file` had become slower in memory.
 
 ## Recovery
@@ -201,6 +202,7 @@ called the accumulator.
 - [independent-check-0.4.0](independent-check-0.4.0.md): A check of the promises of 0.4.0 under combined features and faults.
 - [independent-check-0.4.1](independent-check-0.4.1.md): Bugs under combined faults, and a second reading of the changed tests.
 - [independent-checks-0.4.0](independent-checks-0.4.0.md): A first reading of the manual, two upgrades from 0.3.0, and three weeks of nights.
+- [check-of-exports-and-job-ids](check-of-exports-and-job-ids.md): What a second reading of the replaced tests found.
 
 ## The code
 

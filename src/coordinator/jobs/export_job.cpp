@@ -151,23 +151,11 @@ class ExportJob final : public Job {
     }
   }
 
-  bool is_own_export(const SelectedExport& selected) const {
-    const std::string& job_id = context_.get_requested_job_id();
-    if (!selected.generation.job_id().empty()) {
-      return selected.generation.job_id() == job_id && selected.generation.client() == record_.status().owner();
-    }
-    // A marker names no client, and another one may have used the same ID.
-    return std::ranges::any_of(selected.directories, [&](const auto& entry) {
-      const pb::ExportMarker& marker = entry.second->marker();
-      return (marker.requested_job_id().empty() ? marker.job_id() : marker.requested_job_id()) == job_id &&
-             marker.dataset() == request_.name();
-    });
-  }
-
   // Returns whether the job replaces `selected`. Throws RefusedError if it may not, but consumers could see it.
   bool should_replace(const SelectedExport& selected, const std::set<std::string>& inspected_workers) const {
     if (!is_live_generation(selected.generation)) return false;
-    if (request_.replace() || (record_.status().request().retry_failed() && is_own_export(selected))) return true;
+    if (request_.replace() || (record_.status().request().retry_failed() && selected.is_written_by(record_)))
+      return true;
     if (selected.is_visible() ||
         (!selected.is_plain() && !list_unavailable_holders(selected.generation, inspected_workers).empty())) {
       throw RefusedError("export directory {} already holds a completed export; --replace replaces it",
@@ -183,17 +171,16 @@ class ExportJob final : public Job {
     const std::uint64_t dataset_id = dataset_->header().dataset_id();
     if (selected.generation.dataset_id() != 0) return selected.generation.dataset_id() == dataset_id;
     const pb::JobRecord* succeeded = cluster_.history.find_record(record_.succeeded_attempt_id());
-    return record_.may_keep_result() && succeeded != nullptr &&
+    return record_.may_keep_result() && succeeded != nullptr && !succeeded->checks_result_only() &&
            succeeded->input_dataset_ids().at(request_.name()) == dataset_id;
   }
 
   // Ends the job if an earlier attempt has exported the same records, and consumers see all of those and no others.
   bool try_keep_export(const std::vector<SelectedExport>& exports) {
     if (!record_.may_keep_result() && (request_.replace() || !record_.status().request().retry_failed())) return false;
-    const auto visible = std::ranges::find_if(exports, &SelectedExport::is_visible);
-    const bool is_current = std::ranges::count_if(exports, &SelectedExport::is_visible) == 1 &&
-                            is_own_export(*visible) && has_current_dataset(*visible);
-    const pb::ExportMarker* const marker = is_current ? visible->find_intact_marker() : nullptr;
+    const SelectedExport* const own = find_own_export(exports, record_);
+    const pb::ExportMarker* const marker =
+        own != nullptr && has_current_dataset(*own) ? own->find_intact_marker() : nullptr;
     if (marker == nullptr) {
       if (record_.may_keep_result())
         context_.record_outdated_result("its exported records are missing, modified or not those of its input");

@@ -68,6 +68,24 @@ bool SelectedExport::is_visible() const {
          std::ranges::any_of(directories, [](const auto& entry) { return entry.second->is_published(); });
 }
 
+bool SelectedExport::is_written_by(const pb::JobRecord& record) const {
+  const pb::JobStatus& status = record.status();
+  if (!generation.job_id().empty())
+    return generation.job_id() == status.job_id() && generation.client() == status.owner();
+  // A marker names no client, and another one may have used the same ID.
+  return std::ranges::any_of(directories, [&](const auto& entry) {
+    const pb::ExportMarker& marker = entry.second->marker();
+    return (marker.requested_job_id().empty() ? marker.job_id() : marker.requested_job_id()) == status.job_id() &&
+           marker.dataset() == status.request().export_().name();
+  });
+}
+
+const SelectedExport* find_own_export(const std::vector<SelectedExport>& exports, const pb::JobRecord& record) {
+  if (std::ranges::count_if(exports, &SelectedExport::is_visible) != 1) return nullptr;
+  const SelectedExport& visible = *std::ranges::find_if(exports, &SelectedExport::is_visible);
+  return visible.is_written_by(record) ? &visible : nullptr;
+}
+
 const pb::ExportMarker* SelectedExport::find_intact_marker() const {
   const pb::ExportMarker* marker = nullptr;
   // Several workers may see the same file.

@@ -22,6 +22,8 @@ struct SelectedExport {
   bool is_plain() const { return generation.paths().empty(); }
   // Whether consumers see any of its directories.
   bool is_visible() const;
+  // Whether an attempt of the export job with `record` has written it.
+  bool is_written_by(const pb::JobRecord& record) const;
   // Returns its marker if consumers see all of its files, unmodified, and otherwise null.
   const pb::ExportMarker* find_intact_marker() const;
 };
@@ -33,6 +35,9 @@ pb::ExportTask make_export_inspection(const JobHistory& history, const pb::JobRe
 // found, because its holders are down or a user has deleted it.
 std::vector<SelectedExport> select_exports(JobContext& context, const ExportRegistry& registry,
                                            const pb::ExportTask& inspection, const TaskOutcomes& outcomes);
+
+// Returns the only one of `exports` that consumers see if the job with `record` has written it, and otherwise null.
+const SelectedExport* find_own_export(const std::vector<SelectedExport>& exports, const pb::JobRecord& record);
 
 // Returns the form of `path` that the catalog stores for a request with `directory`.
 const std::string& get_stored_path(const pb::ExportPath& path, const std::string& directory);

@@ -45,7 +45,7 @@ class ImportJob final : public Job {
     }
   }
 
-  void start() override { context_.may_keep_output() ? start_check() : start_import(); }
+  void start() override { context_.may_keep_output() ? start_check() : start_without_output(); }
 
   void handle_tick() override {
     if (!changing_file_) return;
@@ -90,7 +90,7 @@ class ImportJob final : public Job {
 
   void handle_check(const TaskOutcomes& outcomes) {
     // The dataset may have been removed or lost during the listing.
-    if (!context_.may_keep_output()) return start_import();
+    if (!context_.may_keep_output()) return start_without_output();
     if (try_record_loss(outcomes)) return start_check();
     require_import_answers(outcomes);
     const ManifestPointer output = context_.find_own_output();
@@ -108,6 +108,12 @@ class ImportJob final : public Job {
     }
     record_count_ = output->header().tally().record_count();
     context_.keep_result();
+  }
+
+  void start_without_output() {
+    if (context_.may_keep_result())
+      context_.record_outdated_result("its output has been removed or replaced, or is unavailable");
+    start_import();
   }
 
   void start_import() {

@@ -110,7 +110,8 @@ class UnexportJob final : public Job {
     if (const std::vector<std::string> workers = list_other_workers(completed_workers); !workers.empty()) {
       context_.add_event(
           "unexport_deferred",
-          fmt::format("workers [{}] are down or have an unusable export root, and remove their files later",
+          fmt::format("workers [{}] are down or have an unusable export root, and remove their generations later, but "
+                      "keep plain exports",
                       fmt::join(workers, ", ")));
     }
     require_usable_roots(inspections_);

@@ -164,6 +164,20 @@ JobDescriptor describe_job(const pb::JobRequest& request) {
           .create_job = [](const JobArguments&) -> std::unique_ptr<Job> { throw_missing_kind(); }};
 }
 
+JobDescriptor describe_attempt(const pb::JobRecord& record) {
+  JobDescriptor job = describe_job(record.status().request());
+  // Of the jobs that check their own files, only an export has an input.
+  if (!record.checks_result_only()) return job;
+  return {.paths = job.paths,
+          .exclusive_resources = kExportDirectoriesResource,
+          .starts_without_budget = true,
+          .choose_reserve_budget = choose_budget_by_status,
+          .checks_own_files = true,
+          .create_job = [](const JobArguments& arguments) {
+            return create_export_check_job(arguments.context, arguments.cluster, arguments.context.get_record());
+          }};
+}
+
 RequestNames get_request_names(const pb::JobRequest& request) { return describe_job(request).names; }
 
 bool are_exclusive(const JobDescriptor& first, const JobDescriptor& second) {

@@ -112,6 +112,8 @@ struct JobDescriptor {
 
 // Throws as the functions of util/request_lists.h do. Without a kind, it is create_job() that throws.
 JobDescriptor describe_job(const pb::JobRequest& request);
+// Describes the record's request, unless the attempt only checks an earlier result.
+JobDescriptor describe_attempt(const pb::JobRecord& record);
 
 // Returns describe_job(request).names.
 RequestNames get_request_names(const pb::JobRequest& request);

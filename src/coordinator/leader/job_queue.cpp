@@ -155,12 +155,14 @@ bool JobQueue::is_success_current(const pb::JobRecord& succeeded, const pb::JobR
   // Only an attempt can inspect files, or wait to see whether an unfinished job replaces an input.
   const RequestNames names = get_request_names(succeeded.status().request());
   const auto is_pending = [&](const std::string& name) { return writers.find_required_job(name, names) != nullptr; };
-  // A result outlives the loss of its input, without which no attempt can run.
+  // A result outlives the loss of its input.
   const auto is_lost = [&](const std::string& name) {
     return !cluster_.datasets.has_name(name) || is_unavailable(cluster_, name);
   };
-  return std::ranges::none_of(names.inputs, is_pending) &&
-         (!describe_job(request).checks_own_files || std::ranges::any_of(names.inputs, is_lost));
+  if (std::ranges::any_of(names.inputs, is_pending)) return false;
+  if (!describe_job(request).checks_own_files) return true;
+  next_attempt.set_checks_result_only(std::ranges::any_of(names.inputs, is_lost));
+  return false;
 }
 
 const pb::JobRecord* JobQueue::find_answering_attempt(const JobAttempts& attempts, const pb::JobRequest& request,
@@ -173,7 +175,9 @@ const pb::JobRecord* JobQueue::find_answering_attempt(const JobAttempts& attempt
       check_arguments(*attempt, request);
       return attempt;
     }
-    if (status.state() == pb::JobStatus::succeeded) succeeded = attempt;
+    // Only an attempt that has had its inputs knows their generations.
+    if (status.state() == pb::JobStatus::succeeded && (succeeded == nullptr || !attempt->checks_result_only()))
+      succeeded = attempt;
   }
   if (succeeded != nullptr) return is_success_current(*succeeded, request, next_attempt) ? succeeded : nullptr;
   if (attempts.empty() || request.retry_failed()) return nullptr;
@@ -197,6 +201,11 @@ std::string JobQueue::submit_job(pb::JobRequest request, const std::string& clie
   if (const pb::JobRecord* answer = find_answering_attempt(attempts, request, record)) return answer->key();
 
   record.set_argument_fingerprint(compute_argument_fingerprint(request));
+  // The output must remember the IDs, such as ID.2, under which the job has been known.
+  std::set<std::uint32_t> attempt_numbers;
+  for (const pb::JobRecord* attempt : attempts)
+    attempt_numbers.insert(attempt->earlier_attempt_numbers().begin(), attempt->earlier_attempt_numbers().end());
+  record.mutable_earlier_attempt_numbers()->Assign(attempt_numbers.begin(), attempt_numbers.end());
   record.mutable_path_prefixes()->Assign(path_prefixes.begin(), path_prefixes.end());
   pb::JobStatus& status = *record.mutable_status();
   status.set_job_id(request.job_id());

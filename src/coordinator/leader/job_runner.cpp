@@ -26,7 +26,7 @@ JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record, bool& needs_sc
     : cluster_(cluster),
       term_(cluster.term),
       record_(std::move(record)),
-      descriptor_(describe_job(get_request())),
+      descriptor_(describe_attempt(record_)),
       is_resumed_upload_(descriptor_.is_upload() && is_running()),
       needs_scheduling_(needs_scheduling),
       on_outcome_(std::move(on_outcome)),

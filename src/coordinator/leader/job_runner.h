@@ -159,6 +159,7 @@ class JobRunner final : public ResumableJobContext, public ImportJobContext, pub
   void publish(pb::Manifest manifest) override;
   void succeed() override;
   ManifestPointer find_own_output() const override;
+  bool may_keep_result() const override { return record_.may_keep_result(); }
   bool may_keep_output() const override;
   void keep_result() override;
   void record_outdated_result(const std::string& reason) override;

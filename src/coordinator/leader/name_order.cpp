@@ -8,7 +8,7 @@
 namespace pipesort::coordinator {
 namespace {
 
-RequestNames get_record_names(const pb::JobRecord& record) { return get_request_names(record.status().request()); }
+RequestNames get_record_names(const pb::JobRecord& record) { return describe_attempt(record).names; }
 
 bool is_input_name(const RequestNames& names, const std::string& name) {
   return std::ranges::count(names.inputs, name) > 0;

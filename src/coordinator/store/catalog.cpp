@@ -10,7 +10,8 @@
 namespace pipesort::coordinator {
 namespace {
 
-constexpr std::uint32_t kCatalogFormatVersion = 1;
+// Releases up to 0.5.0 have version 1. They must not open version 2, because they would not revoke its listed tokens.
+constexpr std::uint32_t kCatalogFormatVersion = 2;
 
 // Returns `bytes`, a serialized message of type `descriptor`, with valid UTF-8 in all string fields.
 std::string repair_string_fields(const google::protobuf::Descriptor& descriptor, std::string bytes) {
@@ -89,10 +90,11 @@ pb::CatalogHeader read_catalog_header(const catalog::CatalogEntries& entries) {
     throw CorruptionError("catalog with key_count={} has no key={}", entries.size(), kCatalogHeaderKey);
   }
   auto header = parse_catalog_entry<pb::CatalogHeader>(*entry);
-  if (header.format_version() != kCatalogFormatVersion) {
-    throw CorruptionError("catalog has format_version={}, but this program supports format_version={}",
+  if (header.format_version() == 0 || header.format_version() > kCatalogFormatVersion) {
+    throw CorruptionError("catalog has format_version={}, but this program supports up to format_version={}",
                           header.format_version(), kCatalogFormatVersion);
   }
+  header.set_format_version(kCatalogFormatVersion);
   return header;
 }
 

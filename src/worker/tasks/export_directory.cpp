@@ -7,6 +7,7 @@
 #include "io/paths.h"
 #include "storage/files/export_file_name.h"
 #include "storage/files/export_generation_path.h"
+#include "util/fingerprint.h"
 
 namespace pipesort::worker {
 namespace {
@@ -22,7 +23,30 @@ std::optional<io::FileStatus> find_file_status(const fs::path& path) {
   return io::convert_status(status);
 }
 
+std::uint64_t compute_mtime_fingerprint(const fs::path& directory, const pb::ExportMarker& marker,
+                                        std::int64_t resolution_ns) {
+  std::uint64_t fingerprint = 0;
+  for (const std::string& name : marker.file_names()) {
+    const std::int64_t mtime_ns = find_file_status(directory / name).value_or(io::FileStatus()).mtime_ns;
+    fingerprint = compute_fingerprint(fmt::format("{} {}", name, mtime_ns - mtime_ns % resolution_ns), fingerprint);
+  }
+  return fingerprint;
+}
+
+bool has_original_mtimes(const fs::path& directory, const pb::ExportMarker& marker) {
+  const pb::ExportMarker::Identity& original = marker.identity();
+  if (original.mtime_fingerprint() == 0) return true;
+  const std::uint64_t fingerprint = compute_mtime_fingerprint(directory, marker, 1);
+  return fingerprint == original.mtime_fingerprint() || fingerprint == original.truncated_mtime_fingerprint();
+}
+
 }  // namespace
+
+void add_mtime_fingerprints(const fs::path& directory, pb::ExportMarker& marker) {
+  marker.mutable_identity()->set_mtime_fingerprint(compute_mtime_fingerprint(directory, marker, 1));
+  marker.mutable_identity()->set_truncated_mtime_fingerprint(
+      compute_mtime_fingerprint(directory, marker, 1'000'000'000));
+}
 
 bool is_temporary_export_name(const std::string& name) {
   // The staging directories and backups of plain exports, and the files of io::write_file_atomically().
@@ -59,6 +83,9 @@ void refuse_foreign_entries(const fs::path& directory, const fs::path& visible_p
                        visible_path.string(), marker->is_complete() ? "a completed" : "an unfinished", marker->name);
   }
   for (const std::string& name : entries.foreign_names) {
+    // The link takes the place of a plain directory, which would move the exports and imported files below it.
+    if (directory == visible_path && io::get_entry_type(directory / name) == S_IFDIR)
+      throw RefusedError("export directory {} is not empty: it holds the directory {:?}", visible_path.string(), name);
     // Hadoop and Spark write into _temporary.
     if (name.starts_with('.') || (name.starts_with('_') && name != "_temporary")) continue;
     throw RefusedError("export directory {} is not empty: it holds {:?}", visible_path.string(), name);
@@ -78,12 +105,13 @@ pb::FoundExport describe_export(const fs::path& directory, bool lists_files) {
   marker.mutable_file_names()->Assign(entries.exported_names.begin(), entries.exported_names.end());
   found.set_part_id(get_export_part_id(marker));
   marker.clear_file_names();
+  marker.clear_identity();
   // Release 0.2.0 wrote no attempts, and an unfinished generation has no marker.
   if (marker.attempt() == 0) marker.set_attempt(std::max<std::int64_t>(1, mtime_ns / 1'000'000));
   const auto is_backup = [](const std::string& name) { return name.starts_with(kPlainBackupPrefix); };
   found.set_is_published(is_complete || std::ranges::any_of(entries.temporary_names, is_backup));
   if (!lists_files) return found;
-  found.set_is_unmodified(is_complete);
+  found.set_is_unmodified(is_complete && has_original_mtimes(directory, entries.marker->content));
   for (const std::string& name : entries.exported_names) {
     const std::optional<io::FileStatus> status = find_file_status(directory / name);
     if (!status) continue;

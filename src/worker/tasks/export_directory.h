@@ -32,6 +32,9 @@ ExportEntries list_export_entries(const std::filesystem::path& directory);
 // program. Names that consumers skip do not count. The message names `visible_path`.
 void refuse_foreign_entries(const std::filesystem::path& directory, const std::filesystem::path& visible_path);
 
+// Records the modification times that the files of `marker` have now.
+void add_mtime_fingerprints(const std::filesystem::path& directory, pb::ExportMarker& marker);
+
 // Returns the fields that follow from the contents. `is_published` is that of a plain export.
 pb::FoundExport describe_export(const std::filesystem::path& directory, bool lists_files);
 

@@ -119,6 +119,7 @@ void GenerationDirectory::seal(const std::vector<std::string>& file_names) const
 std::uint64_t GenerationDirectory::publish(pb::ExportMarker marker,
                                            const std::set<std::uint64_t>& plain_export_ids) const {
   for (const std::string& name : list_export_entries(path_).exported_names) marker.add_file_names(name);
+  add_mtime_fingerprints(path_, marker);
   io::write_file_atomically(path_ / kCompleteMarkerName, format_json(marker) + "\n");
   add_permissions(path_ / kCompleteMarkerName, S_IRGRP);
   const mode_t type = io::get_entry_type(link_path_);
@@ -175,9 +176,21 @@ void GenerationDirectory::remove_generation(bool restores_previous) const {
 
   discard_directory(path_);
   if (!restores_previous) discard_directory(previous_path_);
-  for (const std::string& name : io::list_names(container_path_)) io::remove_file(container_path_ / name);
-  if (io::get_file_system().rmdir(container_path_) != 0 && errno != ENOENT) io::throw_errno("delete", container_path_);
-  io::sync_directory(parent_path);
+  // From inside the generation, `..` is the container, so it may have a user's files too.
+  bool has_foreign_entries = false;
+  for (const std::string& name : io::list_names(container_path_)) {
+    if (name.starts_with(storage::kContainerPrefix) || name == path_.filename()) {
+      io::remove_file(container_path_ / name);
+    } else {
+      has_foreign_entries = true;
+    }
+  }
+  if (has_foreign_entries) {
+    spdlog::warn("export_files_kept path={}", quote_log_value(container_path_.string()));
+  } else if (io::get_file_system().rmdir(container_path_) != 0 && errno != ENOENT) {
+    io::throw_errno("delete", container_path_);
+  }
+  io::sync_directory(has_foreign_entries ? container_path_ : parent_path);
 }
 
 std::vector<fs::path> GenerationDirectory::find_links() const {

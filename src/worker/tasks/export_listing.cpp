@@ -73,6 +73,11 @@ class ExportLister {
     if (io::get_entry_type(parent_path) != S_IFDIR) return;
     for (const auto& [path, links] : list_generations(parent_path, io::list_names(parent_path))) {
       const bool has_own_name = path.filename() == path_.filename();
+      // `cp -r` copies only the link.
+      if (links.contains(path_) && links.size() > 1 && !has_own_name) {
+        throw RefusedError("{} is no copy, but one of link_count={} links to the export {}; delete it with rm",
+                           path_.string(), links.size(), path.string());
+      }
       if (links.contains(path_) || (links.empty() && has_own_name)) {
         add_export(path, path_, !links.empty());
       } else if (has_own_name) {

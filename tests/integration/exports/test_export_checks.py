@@ -103,6 +103,40 @@ def test_retry_writes_the_export_again_only_if_it_is_damaged(cluster, damage, op
     assert_same_records(read_export(directories), RECORDS)
 
 
+def test_repeated_export_notices_a_file_of_an_older_export(cluster):
+    for name in ("old", "night"):
+        command = ["export", "data", name, "--job-id", name]
+        cluster.run(*command)
+    old_paths, new_paths = (list_exported_files(list_export_directories(cluster, name)) for name in ("old", "night"))
+    cluster.run(*command)
+    new_paths[0].write_bytes(bytes(new_paths[0].stat().st_size))
+    shutil.copystat(old_paths[0], new_paths[0])
+    cluster.run(*command, expected_exit_code=EXIT_REFUSED)
+
+
+def test_repeated_export_accepts_an_export_that_tar_has_restored(cluster):
+    command = ["export", "data", "night", "--job-id", "night"]
+    cluster.run(*command)
+    for directory in list_export_directories(cluster):
+        subprocess.run(["tar", "-chf", "night.tar", "night"], cwd=directory.parent, check=True)
+        for path in directory.iterdir():
+            path.unlink()
+        subprocess.run(["tar", "-xf", "night.tar", "--keep-directory-symlink"], cwd=directory.parent, check=True)
+    cluster.run(*command)
+
+
+@pytest.mark.parametrize("options", [[], ["--retry-failed"]])
+def test_repeated_export_checks_its_files_without_its_dataset(cluster, options):
+    command = ["export", "data", "night", "--job-id", "night", *options]
+    record_count = cluster.run_json(*command)["record_count"]
+    cluster.run("rm", "data")
+    for _ in range(2):
+        status = cluster.run_json(*command)
+        assert status["is_unchanged"] and status["record_count"] == record_count
+    list_exported_files(list_export_directories(cluster))[0].unlink()
+    assert "missing or modified" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+
+
 def test_repeated_verify_fails_for_an_unavailable_dataset(cluster):
     command = ["verify", "data", "--job-id", "first", "--retry-failed"]
     cluster.run(*command)

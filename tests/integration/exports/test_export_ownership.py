@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -179,6 +180,35 @@ def test_replacement_keeps_the_hidden_files_of_a_user(cluster):
     cluster.run("export", "data", "night", "--replace")
     wait_for_cleanups([directory.parent])
     assert [path.name for path in directory.parent.glob("night.kept-*/*")] == ["_schema"]
+
+
+@pytest.mark.parametrize("command", [["unexport", "night"], ["export", "data", "night", "--replace"]])
+def test_files_beside_a_generation_outlive_it(cluster, command):
+    cluster.run("export", "data", "night")
+    generation = list_export_directories(cluster)[0].resolve()
+    paths = [generation.parent / "report.txt", generation.parent / "work/notes.txt"]
+    for path in paths:
+        path.parent.mkdir(exist_ok=True)
+        path.write_text("foreign")
+    cluster.run(*command)
+    wait_until(lambda: not generation.exists(), "the generation is deleted")
+    assert "export_root_skipped" not in cluster.run_json("export", "data", "night", "--replace")["counters"]
+    assert [path.read_text() for path in paths] == ["foreign"] * 2
+
+
+@pytest.mark.parametrize("command", [["unexport", "backup"], ["export", "data", "backup", "--replace"]])
+def test_copy_of_the_link_does_not_select_the_export(cluster, command):
+    cluster.run("export", "data", "night")
+    for directory in list_export_directories(cluster):
+        subprocess.run(["cp", "-r", "night", "backup"], cwd=directory.parent, check=True)
+    assert "is no copy" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+    assert_same_records(read_export(list_export_directories(cluster)), cluster.get_bytes("data"))
+
+
+def test_export_does_not_move_an_export_below_its_directory(cluster):
+    cluster.run("export", "data", "night/_day")
+    assert "holds the directory" in cluster.run("export", "data", "night", expected_exit_code=EXIT_REFUSED).stderr
+    assert_same_records(read_export(list_export_directories(cluster, "night/_day")), cluster.get_bytes("data"))
 
 
 def test_returning_worker_removes_an_original_after_a_change_of_its_metadata(cluster):

@@ -3,6 +3,7 @@
 With that release as PIPESORT_BINARY, `PYTHONPATH=bench:tests/integration python3` on this file writes the archive.
 """
 
+import os
 import tempfile
 from pathlib import Path
 
@@ -84,6 +85,10 @@ def test_plain_exports_are_removed(cluster, restores_backup):
 
 @pytest.mark.parametrize("command", [NIGHTLY_EXPORT, NIGHTLY_EXPORT[:-1]])
 def test_repeated_job_keeps_its_plain_export(cluster, command):
+    # Python's tarfile rounds the times, whereas tar restores their whole seconds.
+    for directory in list_export_directories(cluster):
+        for path in directory.iterdir():
+            os.utime(path, (0, int(path.stat().st_mtime)))
     expected_files = snapshot_files(list_export_directories(cluster))
     assert cluster.run_json(*command)["is_unchanged"]
     assert snapshot_files(list_export_directories(cluster)) == expected_files

@@ -66,7 +66,6 @@ def find_export_error(directories):
         names = sorted(path.name for path in directory.glob("*"))
         if directory not in markers or names != ["_SUCCESS", *markers[directory]["file_names"]]:
             return f"{directory} holds {names}, and its marker is {markers.get(directory)}"
-    # The markers of release 0.5.0 have an identity of their directory.
     summaries = {json.dumps({**marker, "file_names": None, "identity": None}) for marker in markers.values()}
     return None if len(summaries) == 1 else f"the markers differ: {summaries}"
 

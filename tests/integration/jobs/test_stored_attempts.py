@@ -70,5 +70,17 @@ def test_no_merge_of_the_previous_release_runs_again(tmp_path, is_restored):
         assert_same_records(cluster.get_bytes("history"), MERGED_RECORDS)
 
 
+def test_repeated_import_does_not_replace_a_merge_that_it_has_waited_for(cluster):
+    cluster.write_import_file(0, 0, "history.dat", CONTENTS["history"])
+    command = ["import", "history", "--glob", "history.dat", "--record-format", "binary", "--replace", "--job-id", "in"]
+    cluster.run(*command)
+    upload = start_stream_put(cluster, "monday", "put-monday", "--record-format", "binary")
+    cluster.run(*make_merge_command("monday", "monday"), "--detach")
+    cluster.run(*command, "--detach")
+    upload.wait(stdin_bytes=CONTENTS["monday"])
+    assert "outdated" in cluster.run("wait", "in", expected_exit_code=EXIT_REFUSED).stderr
+    assert_same_records(cluster.get_bytes("history"), sort_records(CONTENTS["history"] + CONTENTS["monday"]))
+
+
 if __name__ == "__main__":
     write_archive()

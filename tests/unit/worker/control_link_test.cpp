@@ -156,7 +156,7 @@ TEST_F(ControlLinkTest, AcceptsALowerRevisionFromARestoredCatalog) {
 }
 
 TEST_F(ControlLinkTest, DiskThatHasMissedAMoveDoesNotNameTheFormerCatalog) {
-  const std::vector directories = {disks[0].get_path(), disks[1].get_path()};
+  std::vector directories = {disks[0].get_path(), disks[1].get_path()};
   LeaderStore([&] { return directories; }).accept_leader(/*catalog_id=*/1, /*leader_revision=*/9);
   LeaderStore([&] { return std::vector{directories[1]}; }).accept_leader(/*catalog_id=*/2, /*leader_revision=*/3);
   const LeaderStore store([&] { return directories; });

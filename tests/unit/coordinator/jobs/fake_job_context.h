@@ -103,6 +103,7 @@ class FakeJobContext final : public ImportJobContext, public RepairJobContext {
   std::map<std::string, std::uint64_t> get_listed_file_counts() const override { return {}; }
   void commit_listed_file_counts(const std::map<std::string, std::uint64_t>& /*file_counts*/) override {}
   ManifestPointer find_own_output() const override { return nullptr; }
+  bool may_keep_result() const override { return false; }
   bool may_keep_output() const override { return false; }
   void keep_result() override { ADD_FAILURE() << "the job has no earlier result"; }
   void record_outdated_result(const std::string& reason) override { ADD_FAILURE() << reason; }
