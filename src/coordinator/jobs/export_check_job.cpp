@@ -32,10 +32,12 @@ class ExportCheckJob final : public Job {
     const SelectedExport* const own = find_own_export(exports, record_);
     const pb::ExportMarker* const marker = own != nullptr ? own->find_intact_marker() : nullptr;
     if (marker == nullptr) {
-      throw RefusedError(
-          "job {} has succeeded, but is outdated: its exported records are missing or modified, and dataset {} is "
-          "removed or unavailable",
-          context_.get_requested_job_id(), record_.status().request().export_().name());
+      const std::string reason = "its exported records are missing or modified";
+      context_.record_outdated_result(reason);
+      const std::string& name = record_.status().request().export_().name();
+      const bool has_dataset = cluster_.datasets.has_name(name);
+      throw Error(has_dataset ? ErrorCode::kFailed : ErrorCode::kNotFound, "{}, and dataset {} {}", reason, name,
+                  has_dataset ? "is unavailable" : "does not exist");
     }
     marker_ = *marker;
     context_.keep_result();

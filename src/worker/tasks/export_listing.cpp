@@ -75,6 +75,7 @@ class ExportLister {
       const bool has_own_name = path.filename() == path_.filename();
       // `cp -r` copies only the link.
       if (links.contains(path_) && links.size() > 1 && !has_own_name) {
+        require_path_prefix(path / "", roots_, task_.path_prefixes());
         throw RefusedError("{} is no copy, but one of link_count={} links to the export {}; delete it with rm",
                            path_.string(), links.size(), path.string());
       }

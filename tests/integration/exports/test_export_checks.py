@@ -134,7 +134,8 @@ def test_repeated_export_checks_its_files_without_its_dataset(cluster, options):
         status = cluster.run_json(*command)
         assert status["is_unchanged"] and status["record_count"] == record_count
     list_exported_files(list_export_directories(cluster))[0].unlink()
-    assert "missing or modified" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
+    exit_code = EXIT_NOT_FOUND if options else EXIT_REFUSED
+    assert "missing or modified" in cluster.run(*command, expected_exit_code=exit_code).stderr
 
 
 def test_repeated_verify_fails_for_an_unavailable_dataset(cluster):
