@@ -1,6 +1,7 @@
 """`status --breakdown`: where the time of a sort goes."""
 
 import re
+import time
 
 import pytest
 from harness.api import wait_for_leader
@@ -93,9 +94,12 @@ def test_running_sort_names_the_slow_disk_that_the_others_wait_for(start_cluster
 
 
 def test_senders_behind_slow_links_wait_for_grants(start_cluster):
-    # Workers notice a later change of the rate only after this sort could have ended.
-    cluster = start_cluster(nodes=2, disks=1, link_bandwidth="500kB/s")
+    cluster = start_cluster(nodes=2, disks=1, link_bandwidth="1GB/s")
     cluster.run("generate", "input", "--records", 2_000_000, "--replicas", 1)
+    for node_index in range(2):
+        cluster.throttle_link(node_index, "500kB/s")
+    # Workers read the rate four times a second, and the sort could end before that.
+    time.sleep(2)
     cluster.run("sort", "input", "output", "--replicas", 1, "--job-id", "sort", "--detach")
     cluster.wait_for_status(
         "sort",
