@@ -49,8 +49,7 @@ std::vector<DiskWorkState> list_disk_work_states(const plan::SortShape& shape, c
     scanned_count += static_cast<double>(members.get_progress(index).scanned_record_count());
     const std::vector<double> rates = list_disk_rates(members, index, workers);
     all_rates.insert(all_rates.end(), rates.begin(), rates.end());
-    if (rates.empty() || members.get_result(index) || !plan.members(static_cast<int>(index)).has_group_index())
-      continue;
+    if (rates.empty() || members.get_result(index)) continue;
     states.push_back({.member_index = index, .bytes_per_second = std::reduce(rates.begin(), rates.end())});
     min_rates.push_back(std::ranges::min(rates));
   }

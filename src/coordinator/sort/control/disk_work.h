@@ -13,7 +13,7 @@ namespace pipesort::coordinator {
 SlowdownDetector make_slowdown_detector(const plan::SortShape& shape, const pb::RoundPlan& plan,
                                         std::span<const pb::MemberCapacity> capacities);
 
-// Returns the states of the active members of groups that have no result yet.
+// Returns the states of the active members that have no result yet.
 std::vector<DiskWorkState> list_disk_work_states(const plan::SortShape& shape, const pb::RoundPlan& plan,
                                                  const RoundMembers& members, const WorkerMap& workers);
 
