@@ -251,3 +251,10 @@ with up to 1.5 s between its first byte and its kill, which are adjacent stateme
 | `test_rebuild_avoids_a_disk_that_refuses_files_in_spite_of_free_bytes` | The remount with `nr_inodes` failed. The likely cause is that the worker created the marker `published` after the inodes had been counted | The test first waits for the markers |
 
 Their assertions are unchanged, and each case then passed 30 of 30 runs.
+
+## The memory of a refused request
+
+`test_refused_body_costs_little_memory` failed once in CI, with a growth of 251 MiB against its limit of 200. A refused body of 63 MiB was parsed into
+a million `Replica` messages, about 125 MB by calculation, before the limit on elements stopped it. That left little margin, and the test failed if the previous request's messages
+lay in another of the eight malloc arenas, which had kept their memory. The parser now checks a request in a first pass that keeps only the last element of each list.
+The growth is 62 MiB, which is the body.

@@ -1,3 +1,4 @@
+#include <memory>
 #include <utility>
 
 #include "util/error.h"
@@ -13,11 +14,15 @@ using google::protobuf::Reflection;
 
 constexpr std::size_t kMaxDepth = 32;
 
+// Which elements of each list and map the message keeps.
+enum class KeptElements : std::uint8_t { kAll, kLast };
+
 // Stores the parser's events directly in a message, so that memory use is that of the message and not of a JSON tree.
 // Error messages name fields but not their values, which may be keys.
 class MessageReader final : public nlohmann::json_sax<Json> {
  public:
-  MessageReader(Message& root, UnknownFields unknown_fields) : root_(root), unknown_fields_(unknown_fields) {}
+  MessageReader(Message& root, UnknownFields unknown_fields, KeptElements kept_elements)
+      : root_(root), unknown_fields_(unknown_fields), kept_elements_(kept_elements) {}
 
   // Called for each byte that the parser reads.
   void count_byte() {
@@ -39,7 +44,7 @@ class MessageReader final : public nlohmann::json_sax<Json> {
     token_size_ = 0;
     Scope& scope = scopes_.back();
     if (scope.kind == ScopeKind::kMap) {
-      count_element(*scope.parent_field);
+      begin_element(*scope.parent, *scope.parent_field);
       scope.message = scope.parent->GetReflection()->AddMessage(scope.parent, scope.parent_field);
       scope.message->GetReflection()->SetString(scope.message, scope.message->GetDescriptor()->map_key(), name);
       scope.field = scope.message->GetDescriptor()->map_value();
@@ -171,14 +176,15 @@ class MessageReader final : public nlohmann::json_sax<Json> {
   void add_element(bool has_field_type) {
     const Scope& scope = get_scope();
     require(has_field_type && scope.field->is_repeated() == (scope.kind == ScopeKind::kArray));
-    if (scope.field->is_repeated()) count_element(*scope.field);
+    if (scope.field->is_repeated()) begin_element(*scope.message, *scope.field);
   }
 
-  void count_element(const FieldDescriptor& field) {
+  void begin_element(Message& message, const FieldDescriptor& field) {
     if (++element_count_ > kMaxJsonElementCount && unknown_fields_ == UnknownFields::kRefuse) {
       throw InvalidInputError("{}.{}: the lists of the request exceed max_element_count={}",
                               field.containing_type()->name(), field.name(), kMaxJsonElementCount);
     }
+    if (kept_elements_ == KeptElements::kLast) message.GetReflection()->ClearField(&message, &field);
   }
 
   void require(bool condition) const {
@@ -211,6 +217,7 @@ class MessageReader final : public nlohmann::json_sax<Json> {
 
   Message& root_;
   const UnknownFields unknown_fields_;
+  const KeptElements kept_elements_;
   std::vector<Scope> scopes_;
   std::size_t element_count_ = 0;
   std::size_t token_size_ = 0;
@@ -238,11 +245,21 @@ struct CountingIterator {
   MessageReader* reader;
 };
 
+void read_message(std::string_view text, Message& message, UnknownFields unknown_fields, KeptElements kept_elements) {
+  MessageReader reader(message, unknown_fields, kept_elements);
+  Json::sax_parse(CountingIterator{text.begin(), &reader}, CountingIterator{text.end(), &reader}, &reader);
+}
+
 }  // namespace
 
 void merge_json(std::string_view text, Message& message, UnknownFields unknown_fields) {
-  MessageReader reader(message, unknown_fields);
-  Json::sax_parse(CountingIterator{text.begin(), &reader}, CountingIterator{text.end(), &reader}, &reader);
+  if (unknown_fields == UnknownFields::kRefuse) {
+    // A first pass finds any error in constant memory. Otherwise a refused request would allocate up to
+    // kMaxJsonElementCount messages, about 125 MB, which the thread's malloc arena can retain.
+    const std::unique_ptr<Message> scratch_message(message.New());
+    read_message(text, *scratch_message, unknown_fields, KeptElements::kLast);
+  }
+  read_message(text, message, unknown_fields, KeptElements::kAll);
 }
 
 }  // namespace pipesort

@@ -99,6 +99,13 @@ TEST(JsonTest, MutatedDocumentsAreRefusedOrSurviveRoundTrip) {
   EXPECT_GT(accepted_count, 100);
 }
 
+TEST(JsonTest, RefusedRequestAllocatesNoElementOfItsMessage) {
+  pb::PutCommitRequest commit;
+  EXPECT_THROW(merge_json(R"({"files":[{"replicas":[{},{}]},{"id":7}]})", commit, UnknownFields::kRefuse),
+               InvalidInputError);
+  EXPECT_EQ(commit.files_size(), 0);
+}
+
 TEST(JsonTest, RequestsHaveLimitsThatResponsesLack) {
   std::string counts = R"({"record_counts":[1)";
   for (std::size_t count = 1; count < kMaxJsonElementCount; ++count) counts += ",1";
