@@ -53,7 +53,7 @@ CONFIGURATIONS = {
     "link-slower": Configuration(replace(SLOW_LINK, memory_bytes=512 * MIB, link_rate=15e6), "--nodes 6"),
     "link-memory": Configuration(replace(SLOW_LINK, input_bytes=150e6, link_rate=10e6), "--nodes 8"),
     "link-replicas": Configuration(SLOW_LINK, "--nodes 3 --input-mb 300 --output-replicas 2"),
-    "two-hop": Configuration(replace(SLOW_LINK, link_rate=10e6), "--nodes 9 --input-mb 99 --exchange two-hop"),
+    "grouped": Configuration(replace(SLOW_LINK, link_rate=10e6), "--nodes 9 --input-mb 99 --exchange grouped"),
     "fullspeed": Configuration(PROFILES["fullspeed"], "--nodes 2 --cores 4 --tls"),
     "cpu": Configuration(UNTHROTTLED, "--nodes 2 --cores 1 --warm"),
     "cpu-tls": Configuration(UNTHROTTLED, "--nodes 4 --input-mb 1500 --cores 1 --tls --warm"),

@@ -43,7 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--disks", type=int, default=1, help="disks per node; each adds threads to every worker")
     parser.add_argument("--input-mb", type=float, default=2, help="input per node")
     parser.add_argument("--distributions", nargs="*", default=["uniform", "heavy-keys"])
-    parser.add_argument("--exchange", choices=["auto", "direct", "two-hop"], default="auto")
+    parser.add_argument("--exchange", choices=["auto", "direct", "grouped"], default="auto")
     parser.add_argument("--replicas", type=int, help="of each output; default: the default protection")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--compare", action="store_true", help="compare each output with NumPy's stable sort")
@@ -113,18 +113,18 @@ def check_no_failure_detected(cluster: LocalCluster) -> None:
 
 
 def summarize_exchange(workers: list[Document], log_sizes: list[int]) -> Document:
-    """Sums the exchange hops that the workers have logged since their logs had `log_sizes` bytes."""
-    hops = [
+    """Sums the exchanges that the workers have logged since their logs had `log_sizes` bytes."""
+    exchanges = [
         json.loads(line)
         for worker, log_size in zip(workers, log_sizes)
         for line in Path(worker["log"]).read_bytes()[log_size:].splitlines()
-        if b'"event":"exchange_hop_ended"' in line
+        if b'"event":"exchange_ended"' in line
     ]
-    data_frame_count = sum(int(hop["data_frame_count"]) for hop in hops)
+    data_frame_count = sum(int(exchange["data_frame_count"]) for exchange in exchanges)
     return {
-        "mean_frame_kb": sum(int(hop["payload_bytes"]) for hop in hops) / max(1, data_frame_count) / 1e3,
+        "mean_frame_kb": sum(int(exchange["payload_bytes"]) for exchange in exchanges) / max(1, data_frame_count) / 1e3,
         "data_frames_per_worker": data_frame_count / len(workers),
-        "control_frames_per_worker": sum(int(hop["control_frame_count"]) for hop in hops) / len(workers),
+        "control_frames_per_worker": sum(int(exchange["control_frame_count"]) for exchange in exchanges) / len(workers),
     }
 
 

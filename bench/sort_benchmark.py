@@ -56,7 +56,7 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
         action="store_true",
         help="load heavy-keys files by `import --parity`; with --cluster, run import_files.py on each host first",
     )
-    parser.add_argument("--exchange", choices=["direct", "two-hop", "deferred"], help="default: the planner's choice")
+    parser.add_argument("--exchange", choices=["direct", "grouped", "deferred"], help="default: the planner's choice")
     parser.add_argument("--fault", type=parse_fault, action="append", default=[], help=describe_faults())
     parser.add_argument("--fault-seconds", type=float, default=0, help="for faults without a time; default: before")
     parser.add_argument("--night", action="store_true", help="add the faults of an imperfect night, drawn by the seed")

@@ -616,7 +616,7 @@ components:
         spilled_bytes_per_node: {type: integer, format: int64, minimum: 0}
         reserved_bytes_per_node: {type: integer, format: int64, minimum: 0}
         is_rack_local: {type: boolean, description: "The uplinks would delay the sort, so its parity stays inside the racks."}
-        exchange_route: {type: string, enum: [automatic, direct, two_hop, deferred, grouped]}
+        exchange_route: {type: string, enum: [automatic, direct, deferred, grouped]}
         exchange_reason: {type: string, description: "Why the planner has chosen exchange_route."}
         exchange_options:
           description: "The exchanges that fit in the workers' memory."
@@ -625,7 +625,7 @@ components:
             type: object
             additionalProperties: false
             properties:
-              exchange_route: {type: string, enum: [direct, two_hop, deferred, grouped]}
+              exchange_route: {type: string, enum: [direct, deferred, grouped]}
               seconds: {type: number}
               seconds_with_loss: {type: number, description: "If a machine is lost at the worst moment. Zero if the input does not survive that."}
     PutAllocationRequest:
@@ -871,7 +871,7 @@ components:
         replica_count: {type: integer, minimum: 0, description: "Default: parity from five failure domains on, otherwise 2; the input's count if that is safer."}
         replace: {type: boolean}
         parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
-        exchange_route: {type: string, enum: [automatic, direct, two_hop, deferred, grouped], description: "Default: automatic."}
+        exchange_route: {type: string, enum: [automatic, direct, two_hop, deferred, grouped], description: "Default: automatic. two_hop is another name for grouped."}
         compress: {type: boolean, description: "Stores the output compressed. Default: whether all inputs with records are compressed."}
         allow_empty: {type: boolean, description: "Accepts a result without records under replace."}
     GenerateRequest:

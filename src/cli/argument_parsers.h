@@ -29,7 +29,7 @@ pb::KeyField parse_key_field(const std::string& text);
 // Parses first or last.
 pb::UniqueMode parse_unique_mode(const std::string& text);
 
-// Parses auto, direct, deferred, grouped or two-hop.
+// Parses auto, direct, deferred or grouped, for which two-hop is another name.
 pb::ExchangeRoute parse_exchange_route(const std::string& text);
 
 // Parses auto, binary or lines.

@@ -314,19 +314,15 @@ std::string format_hardware_list(const pb::NodeList& list) {
 
 namespace {
 
-std::string format_route(pb::ExchangeRoute route) {
-  return route == pb::ExchangeRoute::two_hop ? "two-hop" : pb::ExchangeRoute_Name(route);
-}
-
 std::string format_exchange_options(const pb::Prediction& prediction) {
   if (prediction.exchange_options().empty()) return "";
   std::vector<TableRow> rows = {{"EXCHANGE", "TIME", "WITH A LOST MACHINE"}};
   for (const pb::ExchangeOption& option : prediction.exchange_options()) {
-    rows.push_back({format_route(option.exchange_route()), format_seconds(option.seconds()),
+    rows.push_back({pb::ExchangeRoute_Name(option.exchange_route()), format_seconds(option.seconds()),
                     option.seconds_with_loss() > 0 ? format_seconds(option.seconds_with_loss()) : "-"});
   }
-  return fmt::format("\n{}\nThe exchange is {}: {}.\n", format_table(rows), format_route(prediction.exchange_route()),
-                     prediction.exchange_reason());
+  return fmt::format("\n{}\nThe exchange is {}: {}.\n", format_table(rows),
+                     pb::ExchangeRoute_Name(prediction.exchange_route()), prediction.exchange_reason());
 }
 
 }  // namespace
@@ -340,7 +336,7 @@ std::string format_prediction(const pb::Prediction& prediction) {
   return "Projected by the cost model:\n\n" + format_table(phase_rows) + "\n" +
          format_table({{"nodes", std::to_string(prediction.node_count())},
                        {"perfect two-pass sort", format_seconds(prediction.two_pass_seconds())},
-                       {"exchange", format_route(prediction.exchange_route())},
+                       {"exchange", pb::ExchangeRoute_Name(prediction.exchange_route())},
                        {"runs per node", std::to_string(prediction.runs_per_node())},
                        {"spilled per node", format_size(prediction.spilled_bytes_per_node())},
                        {"reserved per node", format_size(prediction.reserved_bytes_per_node())}}) +

@@ -1,6 +1,6 @@
 #include "exchange/exchange.h"
 
-#include "exchange/exchange_hops.h"
+#include "exchange/exchange_session.h"
 #include "net/transport/loop_trigger.h"
 #include "net/transport/transport_core.h"
 
@@ -24,24 +24,6 @@ void validate_options(const ExchangeOptions& options) {
         "exchange: receive_page_count={}, max_grantee_count={} and failure_timeout={}ms must be positive",
         options.receive_page_count, options.max_grantee_count, options.failure_timeout.count());
   }
-  if (options.relay && (options.relay->receive_page_count == 0 ||
-                        options.relay->topology.get_member_count() != options.members.size())) {
-    throw InvalidInputError(
-        "exchange: relay with receive_page_count={} and member_count={}, expected at least 1 and {}",
-        options.relay->receive_page_count, options.relay->topology.get_member_count(), options.members.size());
-  }
-}
-
-// The pages for the receivers of one group share a queue, which ends at this member's relay in that group. Returns the
-// member at which each queue ends.
-std::vector<std::uint32_t> list_next_members(const ExchangeOptions& options) {
-  std::vector<std::uint32_t> indexes;
-  for (std::uint32_t index = 0; index < options.members.size(); ++index) {
-    if (!options.relay || options.relay->topology.find_relay(options.member_index, index) == index) {
-      indexes.push_back(index);
-    }
-  }
-  return indexes;
 }
 
 }  // namespace
@@ -50,52 +32,35 @@ Exchange::Exchange(net::Transport& transport, const std::shared_ptr<MemoryArena>
                    const std::stop_token& stop)
     : loop_(transport.get_core().loop),
       page_size_(options.page_size),
-      routes_(options.members.size()),
+      member_count_(options.members.size()),
       update_trigger_(std::make_shared<net::LoopTrigger>(loop_, [this] {
-        if (hops_) hops_->update();
+        if (session_) session_->update();
       })) {
   validate_options(options);
-  const std::vector<std::uint32_t> next_member_indexes = list_next_members(options);
-  for (std::uint32_t queue_index = 0; queue_index < next_member_indexes.size(); ++queue_index) {
-    const std::uint32_t index = next_member_indexes[queue_index];
-    const std::vector<std::uint32_t> group =
-        options.relay ? options.relay->topology.get_group(index) : std::vector{index};
-    for (std::uint32_t position = 0; position < group.size(); ++position) {
-      routes_[group[position]] = {.queue_index = queue_index, .target_index = position};
-    }
-  }
-  batcher_.emplace(next_member_indexes.size(), options.held_page_count, std::bind_front(&Exchange::post_pages, this));
-
-  const auto create_pool = [&](std::size_t page_count) {
-    auto pool = std::make_shared<BufferPool>(arena, page_size_, page_count, stop);
-    pool->set_release_callback([trigger = update_trigger_] { trigger->request_run(); });
-    return pool;
-  };
-  std::shared_ptr<BufferPool> receive_pool = create_pool(options.receive_page_count);
+  batcher_.emplace(member_count_, options.held_page_count, std::bind_front(&Exchange::post_pages, this));
+  auto receive_pool = std::make_shared<BufferPool>(arena, page_size_, options.receive_page_count, stop);
+  receive_pool->set_release_callback([trigger = update_trigger_] { trigger->request_run(); });
   receive_pool_ = receive_pool;
-  std::shared_ptr<BufferPool> relay_pool =
-      options.relay ? create_pool(options.relay->receive_page_count + options.relay->held_page_count) : nullptr;
   ExchangeRouter& router = accept_exchange_connections(transport);
   loop_.run_and_wait([&] {
-    hops_ = std::make_unique<ExchangeHops>(loop_, router, options, std::move(receive_pool), std::move(relay_pool),
-                                           mailbox_);
-    for (const std::uint32_t index : next_member_indexes) peer_indexes_.push_back(hops_->get_first_peer_index(index));
-    hops_->update();
+    session_ = std::make_unique<ExchangeSession>(loop_, router, options, std::move(receive_pool), mailbox_);
+    session_->start();
+    session_->update();
   });
 }
 
 // The loop first runs the functions that this object has posted.
 Exchange::~Exchange() {
   update_trigger_->cancel();
-  loop_.run_and_wait([this] { hops_.reset(); });
+  loop_.run_and_wait([this] { session_.reset(); });
 }
 
 template <typename Function>
 void Exchange::post_update(Function function) {
   loop_.post([this, function = std::move(function)]() mutable {
-    if (!hops_) return;
+    if (!session_) return;
     function();
-    hops_->update();
+    session_->update();
   });
 }
 
@@ -104,18 +69,17 @@ std::shared_ptr<BufferPool> Exchange::create_send_pool(std::size_t page_count, c
 }
 
 void Exchange::send(std::uint32_t member_index, Buffer page) {
-  check_member_index(member_index, routes_.size());
+  check_member_index(member_index, member_count_);
   if (page.size() == 0 || page.size() > page_size_) {
     throw InvalidInputError("exchange: page with size={}, expected 1 to {}", page.size(), page_size_);
   }
-  const Route& route = routes_[member_index];
-  batcher_->add(route.queue_index, {.buffer = std::move(page), .target_index = route.target_index});
+  batcher_->add(member_index, std::move(page));
 }
 
-void Exchange::post_pages(std::uint32_t queue_index, std::vector<ExchangePage> pages) {
-  post_update([this, queue_index, pages = std::move(pages)]() mutable {
-    hops_->get_first_session().set_remaining_bytes(remaining_bytes_);
-    hops_->get_first_session().send(peer_indexes_[queue_index], std::move(pages));
+void Exchange::post_pages(std::uint32_t member_index, std::vector<Buffer> pages) {
+  post_update([this, member_index, pages = std::move(pages)]() mutable {
+    session_->set_remaining_bytes(remaining_bytes_);
+    session_->send(member_index, std::move(pages));
   });
 }
 
@@ -123,15 +87,15 @@ void Exchange::flush() { batcher_->flush(); }
 
 void Exchange::send_marker(Marker marker) {
   flush();
-  post_update([this, marker] { hops_->get_first_session().send_marker(marker); });
+  post_update([this, marker] { session_->send_marker(marker); });
 }
 
 void Exchange::announce_capacity(double factor) {
-  post_update([this, factor] { hops_->get_last_session().announce_capacity(factor); });
+  post_update([this, factor] { session_->announce_capacity(factor); });
 }
 
 void Exchange::close() {
-  loop_.post([this] { hops_.reset(); });
+  loop_.post([this] { session_.reset(); });
 }
 
 }  // namespace pipesort::exchange

@@ -13,7 +13,6 @@
 #include "exchange/exchange_mailbox.h"
 #include "exchange/exchange_status.h"
 #include "exchange/page_batcher.h"
-#include "exchange/relay_topology.h"
 #include "net/transport/transport.h"
 #include "util/concurrency/buffer_pool.h"
 #include "util/numeric.h"
@@ -25,22 +24,13 @@ class LoopTrigger;
 
 namespace pipesort::exchange {
 
-class ExchangeHops;
+class ExchangeSession;
 
 struct ExchangeMember {
   // "host:port".
   std::string address;
   // Distinct for each member.
   std::uint64_t incarnation = 0;
-};
-
-struct RelayOptions {
-  // The same on all members.
-  RelayTopology topology;
-  // The relay takes the sum of these from the arena: pages for arriving frames, and pages that it holds back to forward
-  // them in batches.
-  std::size_t receive_page_count = 0;
-  std::size_t held_page_count = 0;
 };
 
 struct ExchangeOptions {
@@ -52,8 +42,6 @@ struct ExchangeOptions {
   std::size_t receive_page_count = 0;
   // send() holds up to this many pages back, so that they leave in batches.
   std::size_t held_page_count = 0;
-  // Present in a two-hop exchange.
-  std::optional<RelayOptions> relay;
   std::chrono::milliseconds failure_timeout{10'000};
   // Limits on what this receiver has granted and not yet received. At least one page is always allowed.
   std::size_t max_granted_bytes = 4 * kMiB;
@@ -76,9 +64,6 @@ struct ExchangeOptions {
 // The receiver completes a step when a marker of every member covers it, and all pages that those count have arrived.
 // With the last step it seals. The receive pages return to the arena as soon as the exchange is sealed, closed or
 // destroyed and the last page is released. The members never change: without one of them, no further step completes.
-//
-// With options.relay, each page passes through a member of its receiver's group, and so do the end markers. A member is
-// then connected only to its group and to about one member of each other group.
 class Exchange {
  public:
   // Waits until `arena` has room for the receive pages, and starts to connect to the other members.
@@ -107,7 +92,7 @@ class Exchange {
   // Flushes, and sends a marker that counts all pages passed to send() so far.
   void send_marker(Marker marker);
 
-  // Tells the senders of a direct exchange how many records this member's memory holds, relative to the plan.
+  // Tells the senders how many records this member's memory holds, relative to the plan.
   void announce_capacity(double factor);
 
   // Waits for `max_page_count` pages and returns them, from any senders. Returns fewer if all receive pages are in use,
@@ -127,22 +112,14 @@ class Exchange {
   void wait_until_delivered(const std::stop_token& stop) { mailbox_.wait_until_delivered(stop); }
 
  private:
-  struct Route {
-    std::uint32_t queue_index = 0;
-    std::uint32_t target_index = 0;
-  };
-
-  // Runs `function` on the event loop, after those posted earlier, and then updates the hops.
+  // Runs `function` on the event loop, after those posted earlier, and then updates the session.
   template <typename Function>
   void post_update(Function function);
-  void post_pages(std::uint32_t queue_index, std::vector<ExchangePage> pages);
+  void post_pages(std::uint32_t member_index, std::vector<Buffer> pages);
 
   net::EventLoop& loop_;
   const std::size_t page_size_;
-  // By receiver.
-  std::vector<Route> routes_;
-  // By queue: the first session's index of the member at which it ends.
-  std::vector<std::uint32_t> peer_indexes_;
+  const std::size_t member_count_;
   // Released receive pages, which may outlive this object, request an update through it.
   const std::shared_ptr<net::LoopTrigger> update_trigger_;
   std::atomic<std::uint64_t> remaining_bytes_ = 0;
@@ -150,7 +127,7 @@ class Exchange {
   std::optional<PageBatcher> batcher_;
   ExchangeMailbox mailbox_;
   // For event loop handlers only. Null once closed.
-  std::unique_ptr<ExchangeHops> hops_;
+  std::unique_ptr<ExchangeSession> session_;
 };
 
 }  // namespace pipesort::exchange

@@ -4,9 +4,9 @@
 
 namespace pipesort::exchange {
 
-void ExchangeMailbox::publish_pages(std::vector<ExchangePage> pages, bool is_exhausted) {
+void ExchangeMailbox::publish_pages(std::vector<Buffer> pages, bool is_exhausted) {
   const MutexLock lock(mutex_);
-  for (ExchangePage& page : pages) pages_.push_back(std::move(page.buffer));
+  std::ranges::move(pages, std::back_inserter(pages_));
   is_exhausted_ = is_exhausted;
   if (!is_batch_ready(awaited_page_count_)) return;
   awaited_page_count_ = SIZE_MAX;

@@ -3,8 +3,8 @@
 #include <deque>
 #include <vector>
 
-#include "exchange/exchange_page.h"
 #include "exchange/exchange_status.h"
+#include "util/buffer.h"
 #include "util/concurrency/mutex.h"
 #include "util/concurrency/wait.h"
 
@@ -14,7 +14,7 @@ namespace pipesort::exchange {
 class ExchangeMailbox {
  public:
   // `is_exhausted` means that no more pages can arrive until some are released.
-  void publish_pages(std::vector<ExchangePage> pages, bool is_exhausted);
+  void publish_pages(std::vector<Buffer> pages, bool is_exhausted);
   void publish_status(ExchangeStatus status);
 
   // See the functions of Exchange.

@@ -11,7 +11,7 @@ constexpr std::size_t kMaxFramePageCount = 48;
 
 }  // namespace
 
-bool ExchangeSender::add_page(ExchangePage page) {
+bool ExchangeSender::add_page(Buffer page) {
   pages_.push_back(std::move(page));
   return pages_.size() == 1;
 }
@@ -32,11 +32,11 @@ void ExchangeSender::fill_header(pb::ExchangeHeader& header) const {
   header.set_marker_page_count(marker_page_count_);
 }
 
-std::vector<ExchangePage> ExchangeSender::take_frame() {
-  std::vector<ExchangePage> frame;
+std::vector<Buffer> ExchangeSender::take_frame() {
+  std::vector<Buffer> frame;
   std::size_t size = 0;
   while (sent_count_ < granted_count_ && !pages_.empty() && size < kFrameSize && frame.size() < kMaxFramePageCount) {
-    size += frame.emplace_back(std::move(pages_.front())).buffer.size();
+    size += frame.emplace_back(std::move(pages_.front())).size();
     pages_.pop_front();
     ++sent_count_;
   }

@@ -2,8 +2,8 @@
 
 #include <list>
 
-#include "exchange/exchange_page.h"
 #include "proto/net.pb.h"
+#include "util/buffer.h"
 
 namespace pipesort::exchange {
 
@@ -12,7 +12,7 @@ class ExchangeSender {
  public:
   // Returns whether the receiver needs a header now. A page needs none while earlier ones wait for a grant,
   // because their frame will announce it.
-  bool add_page(ExchangePage page);
+  bool add_page(Buffer page);
   void add_marker(std::uint32_t marker_number);
 
   // Applies the receiver's grant and acknowledgement.
@@ -20,7 +20,7 @@ class ExchangeSender {
   void fill_header(pb::ExchangeHeader& header) const;
 
   // Removes and returns the granted pages for one frame. Returns none if there are none.
-  std::vector<ExchangePage> take_frame();
+  std::vector<Buffer> take_frame();
 
   // Grants do not carry over to a new connection.
   void forget_grant() { granted_count_ = sent_count_; }
@@ -30,7 +30,7 @@ class ExchangeSender {
   bool is_waiting() const { return !pages_.empty() || !is_marker_acknowledged(); }
 
  private:
-  std::list<ExchangePage> pages_;
+  std::list<Buffer> pages_;
   std::uint64_t sent_count_ = 0;
   std::uint64_t granted_count_ = 0;
   std::uint64_t marker_page_count_ = 0;

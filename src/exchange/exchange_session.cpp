@@ -8,10 +8,10 @@
 namespace pipesort::exchange {
 
 ExchangeSession::ExchangeSession(net::EventLoop& loop, ExchangeRouter& router, ExchangeOptions options,
-                                 std::shared_ptr<BufferPool> pool, HopConsumer consumer)
+                                 std::shared_ptr<BufferPool> pool, ExchangeMailbox& mailbox)
     : router_(router),
       options_(std::move(options)),
-      consumer_(std::move(consumer)),
+      mailbox_(mailbox),
       peers_(options_.members.size()),
       receiver_(options_, std::move(pool)),
       silence_detector_(peers_.size()),
@@ -31,9 +31,8 @@ ExchangeSession::ExchangeSession(net::EventLoop& loop, ExchangeRouter& router, E
 // A connection with pending pages or answers is closed, because it may hold pages for as long as its peer is silent.
 // But a cancelled round may end only after the next one has begun to use the connection.
 ExchangeSession::~ExchangeSession() {
-  spdlog::info(
-      "exchange_hop_ended to_relays={} peer_count={} data_frame_count={} control_frame_count={} payload_bytes={}",
-      consumer_.is_relay, peers_.size() - 1, data_frame_count_, control_frame_count_, payload_byte_count_);
+  spdlog::info("exchange_ended peer_count={} data_frame_count={} control_frame_count={} payload_bytes={}",
+               peers_.size() - 1, data_frame_count_, control_frame_count_, payload_byte_count_);
   router_.remove_round(options_.round_id, peers_.front().pair.local);
   for (const std::uint32_t index : blocked_frame_indexes_) peers_[index].connection->receive_payload({});
   for (const Peer& peer : peers_) {
@@ -43,6 +42,9 @@ ExchangeSession::~ExchangeSession() {
 }
 
 void ExchangeSession::start() {
+  std::set<std::uint64_t> incarnations;
+  for (const Peer& peer : peers_) incarnations.insert(peer.pair.remote);
+  router_.disconnect_others(peers_.front().pair.local, incarnations);
   // Each member starts with its successor, so that the first attempts do not all go to member 0.
   for (std::uint32_t distance = 1; distance < peers_.size(); ++distance) {
     const std::uint32_t index = (options_.member_index + distance) % peers_.size();
@@ -57,8 +59,8 @@ void ExchangeSession::start() {
   start_tick_timer();
 }
 
-void ExchangeSession::send(std::uint32_t member_index, std::vector<ExchangePage> pages) {
-  for (ExchangePage& page : pages) {
+void ExchangeSession::send(std::uint32_t member_index, std::vector<Buffer> pages) {
+  for (Buffer& page : pages) {
     if (peers_[member_index].sender.add_page(std::move(page))) request_header(member_index);
   }
 }
@@ -90,7 +92,7 @@ void ExchangeSession::update() {
   } while (!due_header_indexes_.empty());
 
   const bool lacks_pages = !receiver_.has_free_pages() || !blocked_frame_indexes_.empty();
-  consumer_.on_pages(std::exchange(unpublished_pages_, {}), lacks_pages && !receiver_.has_pages_in_flight());
+  mailbox_.publish_pages(std::exchange(unpublished_pages_, {}), lacks_pages && !receiver_.has_pages_in_flight());
   if (std::exchange(may_status_differ_, false)) publish_status();
 }
 
@@ -136,7 +138,6 @@ bool ExchangeSession::on_header(std::uint64_t remote, const pb::ExchangeHeader& 
   apply_header(*index, header);
   const bool is_accepted = payload_size != 0 && receiver_.is_accepting(*index);
   if (is_accepted) {
-    store_page_targets(*index, header);
     const std::span<const std::uint32_t> page_sizes(header.page_sizes().data(), header.page_sizes().size());
     if (std::vector<Buffer> pages = receiver_.try_start_frame(*index, page_sizes); !pages.empty()) {
       peers_[*index].connection->receive_payload(std::move(pages));
@@ -203,32 +204,28 @@ void ExchangeSession::apply_header(std::uint32_t index, const pb::ExchangeHeader
   }
   if (receiver_.apply_header(index, header) || header.probe()) request_header(index);
   may_status_differ_ |= sender.is_marker_acknowledged() != was_acknowledged || receiver_.is_broken(index);
-  for (std::vector<ExchangePage> pages = sender.take_frame(); !pages.empty(); pages = sender.take_frame()) {
+  for (std::vector<Buffer> pages = sender.take_frame(); !pages.empty(); pages = sender.take_frame()) {
     send_frame(index, std::move(pages));
   }
 }
 
-void ExchangeSession::send_frame(std::uint32_t index, std::vector<ExchangePage> pages) {
+void ExchangeSession::send_frame(std::uint32_t index, std::vector<Buffer> pages) {
   pb::ExchangeHeader header = make_header(index);
-  for (const ExchangePage& page : pages) {
-    header.add_page_sizes(page.buffer.size());
-    if (consumer_.is_relay) header.add_page_target_indexes(page.target_index);
-  }
+  for (const Buffer& page : pages) header.add_page_sizes(page.size());
   if (index != options_.member_index) {
     net::OutgoingFrame::Payload payload;
     payload.reserve(pages.size());
-    for (ExchangePage& page : pages) {
-      payload_byte_count_ += page.buffer.size();
-      payload.push_back(std::make_shared<const Buffer>(std::move(page.buffer)));
+    for (Buffer& page : pages) {
+      payload_byte_count_ += page.size();
+      payload.push_back(std::make_shared<const Buffer>(std::move(page)));
     }
     ++data_frame_count_;
     return peers_[index].connection->send(net::OutgoingFrame(header.SerializeAsString(), std::move(payload)));
   }
   if (receiver_.apply_header(index, header)) request_header(index);
-  store_page_targets(index, header);
   std::vector<Buffer> received = receiver_.try_start_frame(index, {header.page_sizes().data(), pages.size()});
   for (std::size_t page_index = 0; page_index < pages.size(); ++page_index) {
-    Buffer& page = pages[page_index].buffer;
+    Buffer& page = pages[page_index];
     if (!BufferPool::try_swap_memory(page, received[page_index])) {
       std::ranges::copy(page.get_bytes(), received[page_index].data());
     }
@@ -236,22 +233,9 @@ void ExchangeSession::send_frame(std::uint32_t index, std::vector<ExchangePage> 
   accept_pages(index, std::move(received));
 }
 
-void ExchangeSession::store_page_targets(std::uint32_t index, const pb::ExchangeHeader& header) {
-  std::vector<std::uint32_t>& targets = peers_[index].page_target_indexes;
-  targets.assign(header.page_target_indexes().begin(), header.page_target_indexes().end());
-  const std::size_t expected_count = consumer_.is_relay ? header.page_sizes().size() : 0;
-  if (targets.size() != expected_count || (!targets.empty() && std::ranges::max(targets) >= consumer_.target_count)) {
-    throw CorruptionError("frame with page_target_indexes=[{}], expected {} indexes below {}", fmt::join(targets, ","),
-                          expected_count, consumer_.target_count);
-  }
-}
-
 void ExchangeSession::accept_pages(std::uint32_t index, std::vector<Buffer> pages) {
   if (receiver_.finish_frame(index, pages.size())) request_header(index);
-  const std::vector<std::uint32_t>& targets = peers_[index].page_target_indexes;
-  for (std::size_t page_index = 0; page_index < pages.size(); ++page_index) {
-    unpublished_pages_.push_back({std::move(pages[page_index]), consumer_.is_relay ? targets[page_index] : 0});
-  }
+  std::ranges::move(pages, std::back_inserter(unpublished_pages_));
 }
 
 void ExchangeSession::resume_blocked_frames() {
@@ -276,7 +260,11 @@ void ExchangeSession::issue_grants() {
 }
 
 void ExchangeSession::publish_status() {
-  HopStatus status{.delivered_marker = marker_, .completed_marker = receiver_.get_completed_marker()};
+  ExchangeStatus status{.completed_step_count = receiver_.get_completed_marker(),
+                        .completed_page_count = status_.completed_page_count,
+                        .delivered_marker = marker_};
+  if (status.completed_step_count != status_.completed_step_count)
+    status.completed_page_count = mailbox_.get_published_page_count();
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     const double factor = peers_[index].capacity_factor;
     if (factor > 0 && (status.min_capacity_factor == 0 || factor < status.min_capacity_factor))
@@ -289,7 +277,8 @@ void ExchangeSession::publish_status() {
   }
   if (status == status_) return;
   status_ = std::move(status);
-  consumer_.on_status();
+  mailbox_.publish_status(status_);
+  if (options_.on_change) options_.on_change(status_);
 }
 
 void ExchangeSession::log_unreachable_peer(std::uint32_t index) const {

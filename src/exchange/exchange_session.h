@@ -11,50 +11,27 @@
 
 namespace pipesort::exchange {
 
-struct HopStatus {
-  // The latest marker that all members have acknowledged, and the latest that they have all sent and whose
-  // pages have arrived.
-  Marker delivered_marker = 0;
-  Marker completed_marker = 0;
-  std::vector<std::uint32_t> unreachable_member_indexes;
-  double min_capacity_factor = 0;
-
-  bool operator==(const HopStatus&) const = default;
-};
-
-// Takes what arrives on one hop. The callbacks must not call the session, except for get_status().
-struct HopConsumer {
-  bool is_relay = false;
-  // A page whose target_index is not below this is corrupt.
-  std::uint32_t target_count = 1;
-  // `is_exhausted` means that no more pages can arrive until some are released.
-  std::function<void(std::vector<ExchangePage> pages, bool is_exhausted)> on_pages;
-  // The status has changed. It follows the pages that it counts.
-  std::function<void()> on_status;
-};
-
-// One member's end of one hop of an Exchange: connects the senders and the receiver to the connections. `options` lists
-// only the members of the hop. The member itself is a peer whose frames are handed over directly. For event loop
-// handlers only.
+// The event loop's side of an Exchange: connects the senders and the receiver to the connections, and publishes the
+// received pages and the status in `mailbox`. The member itself is a peer whose frames are handed over directly. For
+// event loop handlers only.
 class ExchangeSession final : public RoundHandler {
  public:
   // Call start() next. Throws InvalidInputError for invalid members.
   ExchangeSession(net::EventLoop& loop, ExchangeRouter& router, ExchangeOptions options,
-                  std::shared_ptr<BufferPool> pool, HopConsumer consumer);
+                  std::shared_ptr<BufferPool> pool, ExchangeMailbox& mailbox);
   ~ExchangeSession() override;
 
+  // Starts to connect, and closes the connections that the round does not use.
   void start();
 
   // See the functions of Exchange. Call update() afterwards.
-  void send(std::uint32_t member_index, std::vector<ExchangePage> pages);
+  void send(std::uint32_t member_index, std::vector<Buffer> pages);
   void set_remaining_bytes(std::uint64_t bytes) { remaining_bytes_ = bytes; }
   void send_marker(Marker marker);
   void announce_capacity(double factor);
 
   // Issues grants, sends the headers that are due, and publishes the received pages and the status.
   void update();
-
-  const HopStatus& get_status() const { return status_; }
 
  private:
   struct Peer {
@@ -69,8 +46,6 @@ class ExchangeSession final : public RoundHandler {
     std::uint32_t frame_tick_count = 0;
     // The page sizes of a frame that arrived after its grant had expired, and waits for free pages.
     std::vector<std::uint32_t> blocked_page_sizes;
-    // Of the frame that is arriving.
-    std::vector<std::uint32_t> page_target_indexes;
     // The latest ones, while the peer is silent.
     std::list<net::ConnectionProbe> connection_probes;
     double capacity_factor = 0;
@@ -95,8 +70,7 @@ class ExchangeSession final : public RoundHandler {
   void request_header(std::uint32_t index);
   void send_header(std::uint32_t index, const pb::ExchangeHeader& header);
   void apply_header(std::uint32_t index, const pb::ExchangeHeader& header);
-  void send_frame(std::uint32_t index, std::vector<ExchangePage> pages);
-  void store_page_targets(std::uint32_t index, const pb::ExchangeHeader& header);
+  void send_frame(std::uint32_t index, std::vector<Buffer> pages);
   void accept_pages(std::uint32_t index, std::vector<Buffer> pages);
   void resume_blocked_frames();
   void issue_grants();
@@ -110,7 +84,7 @@ class ExchangeSession final : public RoundHandler {
 
   ExchangeRouter& router_;
   const ExchangeOptions options_;
-  const HopConsumer consumer_;
+  ExchangeMailbox& mailbox_;
   std::vector<Peer> peers_;
   std::unordered_map<std::uint64_t, std::uint32_t> indexes_by_incarnation_;
   ExchangeReceiver receiver_;
@@ -118,7 +92,7 @@ class ExchangeSession final : public RoundHandler {
   net::Timer tick_timer_;
   std::vector<std::uint32_t> due_header_indexes_;
   std::deque<std::uint32_t> blocked_frame_indexes_;
-  std::vector<ExchangePage> unpublished_pages_;
+  std::vector<Buffer> unpublished_pages_;
   Marker marker_ = 0;
   std::uint64_t remaining_bytes_ = 0;
   double capacity_factor_ = 0;
@@ -126,7 +100,7 @@ class ExchangeSession final : public RoundHandler {
   std::uint64_t data_frame_count_ = 0;
   std::uint64_t control_frame_count_ = 0;
   std::uint64_t payload_byte_count_ = 0;
-  HopStatus status_;
+  ExchangeStatus status_;
   bool may_status_differ_ = false;
 };
 

@@ -10,7 +10,7 @@ struct ExchangeStatus {
   // Every page of these steps is among the first `completed_page_count` that the member receives. Neither decreases.
   std::uint32_t completed_step_count = 0;
   std::uint64_t completed_page_count = 0;
-  // This member's latest marker that every member of the first hop has acknowledged.
+  // This member's latest marker that every member has acknowledged.
   Marker delivered_marker = 0;
   // Ascending. The members with which pages were lost or corrupted, or that have been silent for the failure
   // timeout while an answer was due. Back-pressure is not silence. A silent member that answers again leaves the list.

@@ -11,7 +11,7 @@ PageBatcher::PageBatcher(std::size_t queue_count, std::size_t max_held_page_coun
       send_pages_(std::move(send_pages)),
       queues_(queue_count) {}
 
-void PageBatcher::add(std::uint32_t queue_index, ExchangePage page) {
+void PageBatcher::add(std::uint32_t queue_index, Buffer page) {
   const MutexLock lock(mutex_);
   queues_[queue_index].push_back(std::move(page));
   ++held_page_count_;

@@ -111,7 +111,6 @@ RoundShape make_group_round_shape(RoundShape shape, pb::RoundKind kind, std::siz
   shape.kind = kind;
   shape.target_count = target_count;
   shape.may_reread = true;
-  shape.relay.reset();
   if (kind == pb::distribution_round) {
     shape.parity_unit_bytes = 0;
   } else {

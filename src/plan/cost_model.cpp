@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "plan/calibration_noise.h"
-#include "plan/exchange_route.h"
 #include "plan/group_model.h"
 #include "plan/node_model.h"
 #include "plan/range_sizes.h"
@@ -21,8 +20,6 @@ constexpr double kCoordinationSeconds = 0.03;
 constexpr double kCoordinationSecondsPerNode = 0.001;
 // The markers of one step of rereading. They make it a loss for a sort that takes a fraction of a second.
 constexpr double kMarkerSeconds = 0.005;
-// The model does not know what the small frames of a direct exchange without batches cost.
-constexpr double kMaxTwoHopTimeFactor = 1.02;
 // The largest range relative to its planned size.
 constexpr double kRangeImbalance = 1.01;
 
@@ -221,11 +218,11 @@ SortPlan plan_route(std::span<const pb::NodeHardware> nodes, const SortShape& sh
           .output_factor = shape.get_output_disk_factor()};
 }
 
-// Two hops are considered only where a direct exchange lacks the memory for its batches.
+// Returns the better one of the routes without groups.
 pb::ExchangeRoute choose_exchange_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
                                         SortScenario scenario) {
   const pb::ExchangeRoute request = shape.exchange_route;
-  if (request == pb::ExchangeRoute::direct || request == pb::ExchangeRoute::two_hop) return request;
+  if (request == pb::ExchangeRoute::direct) return request;
   // The planner knows of no fault.
   scenario.node_loss_progress.reset();
   scenario.slow_disk_factor = 1;
@@ -240,13 +237,6 @@ pb::ExchangeRoute choose_exchange_route(std::span<const pb::NodeHardware> nodes,
   const double direct_seconds =
       request == pb::ExchangeRoute::deferred ? HUGE_VAL : predict_seconds(pb::ExchangeRoute::direct);
   const double deferred_seconds = predict_seconds(pb::ExchangeRoute::deferred);
-  const double one_hop_seconds =
-      lacks_batch_memory(nodes, kMinRereadBatchBytes) ? direct_seconds : std::min(direct_seconds, deferred_seconds);
-  if (request == pb::ExchangeRoute::automatic && lacks_batch_memory(nodes, kExchangeBatchBytes) &&
-      predict_seconds(pb::ExchangeRoute::two_hop) <=
-          kMaxTwoHopTimeFactor * one_hop_seconds + kCoordinationSecondsPerNode * static_cast<double>(nodes.size())) {
-    return pb::ExchangeRoute::two_hop;
-  }
   return deferred_seconds < direct_seconds ? pb::ExchangeRoute::deferred : pb::ExchangeRoute::direct;
 }
 

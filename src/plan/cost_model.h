@@ -30,8 +30,6 @@ struct SortScenario {
   std::optional<double> node_loss_progress;
   double failure_timeout_seconds = 10;
   bool uses_tls = false;
-  // The host of each node. Empty if each has its own.
-  std::vector<std::string> hosts;
   // The uplink of each node. Empty if there are no racks.
   std::vector<Uplink> uplinks;
   // Slow nodes get as large a range as the others, as in a round that began before they were known to be slow.

@@ -20,7 +20,7 @@ double estimate_resident_bytes(std::span<const pb::NodeHardware> nodes, const So
                                std::span<const std::uint32_t> group_sizes) {
   const pb::NodeHardware& smallest = *std::ranges::min_element(nodes, {}, &pb::NodeHardware::memory_bytes);
   const GroupRoundShapes shapes =
-      make_group_round_shapes(make_round_shape(nodes, shape, {}, pb::ExchangeRoute::direct), group_sizes.size(),
+      make_group_round_shapes(make_round_shape(nodes, shape, pb::ExchangeRoute::direct), group_sizes.size(),
                               std::ranges::max(group_sizes), smallest.memory_bytes());
   const std::uint32_t step_count = choose_bucket_step_count(nodes, shapes);
   double bytes = 0;

@@ -7,7 +7,6 @@
 
 #include "io/disk/rate_estimator.h"
 #include "plan/calibration_noise.h"
-#include "plan/exchange_route.h"
 #include "plan/parity_settings.h"
 #include "plan/ranges/presorted_input.h"
 #include "plan/ranges/splitters.h"
@@ -70,12 +69,6 @@ bool has_rates(const pb::DiskRates& disk) {
   return disk.read_bytes_per_second() > 0 && disk.write_bytes_per_second() > 0;
 }
 
-// Returns the shape of the first node. Nodes on one host are grouped like nodes on separate ones.
-exchange::RelayShape predict_relay_shape(std::vector<std::string> hosts, std::size_t node_count) {
-  hosts.resize(node_count);
-  return exchange::RelayTopology(assign_relay_groups(hosts)).get_shape(0);
-}
-
 // Returns NodeConditions::uplink_seconds_per_byte for each node.
 std::vector<double> list_uplink_costs(std::span<const Uplink> uplinks, std::size_t node_count) {
   std::map<std::string_view, double> rack_sizes;
@@ -111,8 +104,7 @@ double get_nominal_rate(const pb::NodeHardware& hardware) {
   return rate;
 }
 
-RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
-                            const SortScenario& scenario, pb::ExchangeRoute route) {
+RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortShape& shape, pb::ExchangeRoute route) {
   RoundShape round{.record_size = shape.record_size,
                    .member_count = nodes.size(),
                    .bytes_per_member = static_cast<std::uint64_t>(shape.get_bytes()) / nodes.size(),
@@ -124,7 +116,6 @@ RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortS
                    .may_reread = route == pb::ExchangeRoute::deferred};
   round.page_bytes =
       choose_page_bytes(round, std::ranges::min_element(nodes, {}, &pb::NodeHardware::memory_bytes)->memory_bytes());
-  if (route == pb::ExchangeRoute::two_hop) round.relay = predict_relay_shape(scenario.hosts, nodes.size());
   if (shape.has_output_parity) {
     round.parity_unit_bytes =
         choose_parity_unit_record_count(nodes, shape.record_count, shape.record_size) * shape.record_size;
@@ -148,9 +139,7 @@ NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, c
                      : std::numeric_limits<double>::infinity()),
       thread_count_(std::max(1U, hardware.thread_count())),
       parallel_speedup_(std::pow(thread_count_, kParallelSpeedupExponent)),
-      hop_count_(round_shape.relay ? get_remote_fraction(round_shape.relay->group_count) +
-                                         get_remote_fraction(round_shape.relay->group_size)
-                                   : get_remote_fraction(round_shape.member_count)),
+      remote_fraction_(get_remote_fraction(round_shape.member_count)),
       uses_tls_(scenario.uses_tls || hardware.uses_tls()),
       has_duplex_disks_(has_duplex_disks(hardware)) {
   const double nominal_rate = get_nominal_rate(hardware);
@@ -281,7 +270,7 @@ pb::ResourceUse NodeModel::get_second_read_use() const {
 pb::ResourceUse NodeModel::get_exchange_use(double range_bytes, bool is_compressed) const {
   const double bytes = std::max(conditions_.input_bytes * shape_.sorted_fraction, range_bytes) * get_tagged_factor();
   pb::ResourceUse use;
-  add_traffic(bytes * hop_count_, bytes, use);
+  add_traffic(bytes * remote_fraction_, bytes, use);
   add_core_seconds(get_cpu_seconds(range_bytes, kSortPerByte + (is_compressed ? kCompressPerByte : 0), kSortPerRecord),
                    use);
   return use;
@@ -387,7 +376,7 @@ std::vector<NodeModel> make_node_models(std::span<const pb::NodeHardware> nodes,
   for (const NodeInput& input : inputs) disks.insert(disks.end(), input.begin(), input.end());
   const double read_seconds = predict_read_seconds(disks, shape.get_reads_per_moved_byte());
   const std::vector<double> uplink_costs = list_uplink_costs(scenario.uplinks, nodes.size());
-  const RoundShape round_shape = make_round_shape(nodes, shape, scenario, route);
+  const RoundShape round_shape = make_round_shape(nodes, shape, route);
   std::vector<NodeModel> models;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const DiskLoad load = sum_loads(inputs[index]);

@@ -39,8 +39,7 @@ std::vector<pb::DiskRates> select_disks(const pb::NodeHardware& hardware);
 double get_nominal_rate(const pb::NodeHardware& hardware);
 
 // Returns the shape of the first member of a round on `nodes`.
-RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
-                            const SortScenario& scenario, pb::ExchangeRoute route);
+RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortShape& shape, pb::ExchangeRoute route);
 
 // Derives the costs of the time model for one node, with the settings that the node would choose. Immutable.
 class NodeModel {
@@ -91,8 +90,8 @@ class NodeModel {
   double link_rate_;
   double thread_count_;
   double parallel_speedup_;
-  // The mean number of times that a record crosses a link in the exchange.
-  double hop_count_;
+  // The part of the records that crosses a link in the exchange.
+  double remote_fraction_;
   // Of runs in memory, which all sort threads compress, and of runs on disk, which one thread compresses. 1 if off.
   double compression_ratio_ = 1;
   double spill_compression_ratio_ = 1;

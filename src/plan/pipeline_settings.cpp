@@ -222,23 +222,18 @@ void choose_pages(std::size_t arena_bytes, const RoundShape& shape, PipelineSett
   const auto count_pages = [&](std::size_t bytes) { return divide_rounding_up(bytes, settings.page_bytes); };
   const bool has_open_pages = settings.page_bytes >= 2 * (shape.record_size + record::kOrdinalSize);
   const std::size_t open_page_count = has_open_pages ? shape.get_target_count() * settings.partition_thread_count : 0;
-  settings.held_page_count =
-      choose_held_page_count(shape.relay ? shape.relay->group_count : shape.get_target_count(), shape, arena_bytes);
+  settings.held_page_count = choose_held_page_count(shape.get_target_count(), shape, arena_bytes);
   // With uniform keys the open pages fill at about the same time.
   settings.send_page_count = open_page_count + std::max(open_page_count / 2, settings.held_page_count) +
                              count_pages(choose_send_queue_bytes(settings.request_bytes, arena_bytes, shape));
   settings.batch_page_count = count_pages(choose_batch_bytes(arena_bytes, settings.sort_thread_count, shape));
   settings.receive_page_count = settings.batch_page_count * (settings.sort_thread_count + 1);
-  if (shape.relay) {
-    settings.relay_receive_page_count = settings.batch_page_count;
-    settings.relay_held_page_count = choose_held_page_count(shape.relay->group_size, shape, arena_bytes / 4);
-  }
 }
 
 void choose_heap_bytes(const record::SortKeyFormat& format, const DiskSummary& disks, const RoundShape& shape,
                        std::size_t arena_bytes, PipelineSettings& settings) {
   const std::size_t connection_count =
-      (shape.relay ? shape.relay->peer_count : shape.member_count) +
+      shape.member_count +
       count_parity_connections(shape.member_count, shape.bytes_per_member, shape.parity_unit_bytes, disks.total_rate);
   settings.peer_heap_bytes =
       round_up(shape.member_count * kMemberOverheadBytes + connection_count * kPeerOverheadBytes, kIoAlignment);
@@ -371,12 +366,10 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   // A sort runs in the reserve only if its records fit there uncompressed.
   if (!shape.may_compress_runs || shape.reserve_bytes > 0) settings.run_compression = sort::CompressionMode::kOff;
   choose_heap_bytes(format, disks, shape, arena_bytes, settings);
-  const std::size_t relay_bytes =
-      (settings.relay_receive_page_count + settings.relay_held_page_count) * settings.page_bytes;
   const std::size_t rebuild_bytes =
       choose_rebuild_settings(disks, shape, arena_bytes, stage_bytes - exchange_bytes, fetch_bytes, settings.rebuild);
-  std::size_t reserved_bytes = stage_bytes + rebuild_bytes + relay_bytes + settings.peer_heap_bytes +
-                               settings.sort_heap_bytes + shape.bucket_store_bytes + kServiceReserveBytes;
+  std::size_t reserved_bytes = stage_bytes + rebuild_bytes + settings.peer_heap_bytes + settings.sort_heap_bytes +
+                               shape.bucket_store_bytes + kServiceReserveBytes;
   const std::size_t min_run_memory_bytes = sort::get_min_run_store_bytes(format);
   reserved_bytes += choose_parity_rows(
       shape, arena_bytes, arena_bytes - std::min(arena_bytes, reserved_bytes + min_run_memory_bytes), settings);

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <optional>
 
-#include "exchange/relay_topology.h"
 #include "proto/common.pb.h"
 #include "proto/sort_round.pb.h"
 #include "sort/runs/run_settings.h"
@@ -46,8 +45,6 @@ struct RoundShape {
   bool has_input_replicas = false;
   // From choose_page_bytes().
   std::size_t page_bytes = 0;
-  // Present in a two-hop exchange.
-  std::optional<exchange::RelayShape> relay;
   // The exchange may continue during the merge.
   bool may_reread = false;
   // Unless zero, the round has this much of the memory reserve instead of the arena.
@@ -100,9 +97,6 @@ struct PipelineSettings {
   std::size_t send_page_count = 0;
   std::size_t held_page_count = 0;
   std::size_t receive_page_count = 0;
-  // Zero in a direct exchange. The merge cannot use these pages, because the relay may serve an unsealed member.
-  std::size_t relay_receive_page_count = 0;
-  std::size_t relay_held_page_count = 0;
 
   std::size_t sort_thread_count = 0;
   std::size_t batch_page_count = 0;

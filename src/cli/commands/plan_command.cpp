@@ -172,7 +172,7 @@ void add_input_options(Command command, PlanArguments& arguments) {
   const Option replicas = command.add_option("--replicas", "R", "Of the output (default: as for sort)",
                                              arguments.output_replica_count, parse_replica_count);
   command.add_flag("--parity", "The output has one copy and parity", arguments.has_output_parity).exclude(replicas);
-  command.add_option("--exchange", "ROUTE", "auto, direct, deferred, grouped or two-hop (default: auto)",
+  command.add_option("--exchange", "ROUTE", "auto, direct, deferred or grouped (default: auto)",
                      arguments.shape.exchange_route, parse_exchange_route);
 }
 

@@ -72,8 +72,7 @@ void add_sort_command(Context& context, Command root) {
                      });
   command.add_string("--partition-like", "DATASET", "Use the partition bounds and the workers of this sorted dataset",
                      *request.mutable_partition_like());
-  command.add_option("--exchange", "ROUTE",
-                     "auto, direct, deferred, grouped or two-hop (default: auto, the planner's choice)",
+  command.add_option("--exchange", "ROUTE", "auto, direct, deferred or grouped (default: auto, the planner's choice)",
                      [&request](const std::string& value) { request.set_exchange_route(parse_exchange_route(value)); });
   const auto schema_options = std::make_shared<SchemaOptions>();
   schema_options->declare(command, " (default: that of the INPUTs)");

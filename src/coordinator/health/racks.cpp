@@ -58,10 +58,6 @@ bool can_replicas_cross_racks(std::span<const std::string_view> node_racks, doub
          max_count <= max_rack_fraction * static_cast<double>(node_racks.size());
 }
 
-std::string get_relay_location(const WorkerInfo& worker) {
-  return worker.rack.empty() ? net::parse_address(worker.address).host : worker.rack;
-}
-
 std::map<std::string, double> find_uplink_rates(std::span<const WorkerInfo* const> workers) {
   std::map<std::string, std::vector<double>> reported_rates;
   for (const WorkerInfo* worker : workers) {

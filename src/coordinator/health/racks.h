@@ -31,10 +31,6 @@ plan::RackPolicy get_rack_policy(const pb::DatasetHeader& header);
 bool can_replicas_cross_racks(std::span<const std::string_view> node_racks,
                               double max_rack_fraction = plan::kMaxReplicatedRackFraction);
 
-// Returns the worker's rack, or else the host of its address. The second hop of a two-hop exchange stays within that,
-// so a record passes the uplinks only once.
-std::string get_relay_location(const WorkerInfo& worker);
-
 // Returns the measured rate of the uplink of each rack of `workers`, or zero if none of its workers knows it.
 std::map<std::string, double> find_uplink_rates(std::span<const WorkerInfo* const> workers);
 

@@ -8,7 +8,6 @@
 #include "coordinator/health/racks.h"
 #include "coordinator/sort/rebuilt_input.h"
 #include "coordinator/sort/small_sort.h"
-#include "plan/exchange_route.h"
 #include "util/median.h"
 #include "util/natural_order.h"
 
@@ -41,7 +40,7 @@ class MemberChooser {
             })) {}
 
   // The result includes a worker that accepts data. Its order is that in which other jobs place their input, so that
-  // ordered input loads the relays evenly.
+  // ordered input stays on its workers.
   std::set<std::string, NaturalLess> choose_members() const {
     std::set<std::string, NaturalLess> names;
     std::vector<const WorkerInfo*> candidates = list_writable_workers(workers_);
@@ -230,12 +229,6 @@ std::vector<const WorkerInfo*> list_receivers(const pb::RoundPlan& plan, const W
     receivers.push_back(&workers.at(plan.members(static_cast<int>(index)).worker()));
   }
   return receivers;
-}
-
-std::vector<std::uint32_t> plan_relay_groups(const pb::RoundPlan& plan, const WorkerMap& workers) {
-  std::vector<std::string> hosts;
-  for (const pb::RoundMember& member : plan.members()) hosts.push_back(get_relay_location(workers.at(member.worker())));
-  return plan::assign_relay_groups(hosts);
 }
 
 const pb::Replica& get_replica_on(const pb::DataFile& file, const std::string& worker) {

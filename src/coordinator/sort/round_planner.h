@@ -28,9 +28,6 @@ std::vector<std::uint32_t> list_output_disks(const pb::RoundMember& member, cons
 std::vector<std::uint32_t> list_receiver_indexes(const pb::RoundPlan& plan);
 std::vector<const WorkerInfo*> list_receivers(const pb::RoundPlan& plan, const WorkerMap& workers);
 
-// Returns the group index of each member in a two-hop exchange.
-std::vector<std::uint32_t> plan_relay_groups(const pb::RoundPlan& plan, const WorkerMap& workers);
-
 // Returns the replica of `file` on `worker`. It is empty if a repair has moved it since an earlier leader planned the
 // round.
 const pb::Replica& get_replica_on(const pb::DataFile& file, const std::string& worker);

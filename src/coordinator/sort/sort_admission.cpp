@@ -67,7 +67,7 @@ void check_recovery_memory(std::span<const pb::NodeHardware> nodes, const plan::
   if (route == pb::ExchangeRoute::deferred) route = pb::ExchangeRoute::direct;
   const std::size_t remaining_count = nodes.size() - std::min<std::size_t>(loss_count, nodes.size() - 1);
   const plan::RoundShape round = plan::make_round_shape(
-      std::vector(remaining_count, std::ranges::min(nodes, {}, &pb::NodeHardware::memory_bytes)), shape, {}, route);
+      std::vector(remaining_count, std::ranges::min(nodes, {}, &pb::NodeHardware::memory_bytes)), shape, route);
   for (const pb::NodeHardware& node : nodes) plan::choose_pipeline_settings(node, round);
 }
 
@@ -269,7 +269,7 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
       .output_replica_count =
           has_parity ? 1 : resolve_output_replica_count(request.replica_count(), max_replica_count, workers),
       .has_output_parity = has_parity,
-      .exchange_route = request.exchange_route()};
+      .exchange_route = request.exchange_route() == pb::two_hop ? pb::grouped : request.exchange_route()};
   pb::DatasetHeader protection = describe_output_protection(parameters.shape);
   inherit_rack_protection(replaced, workers, protection);
   parameters.shape.keeps_rack_protection = protection.keeps_rack_protection();
@@ -312,7 +312,6 @@ SortAdmission plan_shape_admission(const SortParameters& parameters, WorkerList 
   scenario.slow_sender_seconds = find_slow_sender_seconds(parameters, ledger.get_workers());
   const std::map<std::string, double> uplink_rates = find_uplink_rates(receivers);
   for (const WorkerInfo* worker : receivers) {
-    scenario.hosts.push_back(get_relay_location(*worker));
     nodes.push_back(get_usable_hardware(*worker));
     scenario.uplinks.push_back({worker->rack, uplink_rates.at(worker->rack)});
   }

@@ -18,10 +18,6 @@ pb::RoundSpec resolve_spec(pb::RoundSpec spec) {
   if (spec.member_index() >= static_cast<std::uint32_t>(spec.members().size())) {
     throw CorruptionError("member_index={} is not below member_count={}", spec.member_index(), spec.members().size());
   }
-  if (!spec.relay_group_indexes().empty() && spec.relay_group_indexes().size() != spec.members().size()) {
-    throw CorruptionError("relay_group_index_count={} differs from member_count={}", spec.relay_group_indexes().size(),
-                          spec.members().size());
-  }
   if (spec.page_bytes() < spec.record_size() + record::kOrdinalSize) {
     throw CorruptionError("page_bytes={} is too small for record_size={}", spec.page_bytes(), spec.record_size());
   }
@@ -51,7 +47,6 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec, std::shared
       holder(std::move(round_holder)),
       held_contents(holder ? holder->keep_rounds(spec.group().held_round_ids()) : decltype(held_contents)()),
       peer_indexes(exchange::list_peer_indexes(spec)),
-      relay_topology(exchange::make_relay_topology(spec)),
       shape{.record_size = spec.record_size(),
             .member_count = static_cast<std::size_t>(spec.members().size()),
             .bytes_per_member = get_bytes_per_member(),
@@ -62,7 +57,6 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec, std::shared
             .has_rebuilt_input = spec.has_rebuilt_input(),
             .has_input_replicas = has_input_replicas(spec),
             .page_bytes = spec.page_bytes(),
-            .relay = relay_topology ? std::optional(relay_topology->get_shape(spec.member_index())) : std::nullopt,
             .may_reread = spec.may_reread(),
             .reserve_bytes = context.reserve_bytes,
             .kind = spec.kind(),

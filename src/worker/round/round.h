@@ -4,7 +4,6 @@
 #include <memory>
 #include <vector>
 
-#include "exchange/relay_topology.h"
 #include "plan/pipeline_settings.h"
 #include "record/frames/page_compression.h"
 #include "record/sort_key.h"
@@ -60,8 +59,6 @@ struct Round {
   const std::vector<std::shared_ptr<const sort::BucketContents>> held_contents;
   // Ascending. The members of this member's exchange.
   const std::vector<std::uint32_t> peer_indexes;
-  // Present in a two-hop exchange.
-  const std::optional<exchange::RelayTopology> relay_topology;
   const plan::RoundShape shape;
   const plan::PipelineSettings settings;
   const storage::StripeLayout stripes;

@@ -40,11 +40,6 @@ exchange::ExchangeOptions make_exchange_options(Round& round) {
     const pb::RoundMember& member = round.get_member(index);
     options.members.push_back({member.address(), member.incarnation() ^ incarnation_mask});
   }
-  if (round.relay_topology) {
-    options.relay = {.topology = *round.relay_topology,
-                     .receive_page_count = round.settings.relay_receive_page_count,
-                     .held_page_count = round.settings.relay_held_page_count};
-  }
   return options;
 }
 

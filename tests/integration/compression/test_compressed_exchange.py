@@ -12,7 +12,7 @@ def module_cluster(start_module_cluster):
     return cluster
 
 
-@pytest.mark.parametrize("exchange", ["direct", "two-hop", "grouped"])
+@pytest.mark.parametrize("exchange", ["direct", "grouped"])
 def test_slow_links_carry_fewer_bytes_of_compressible_records(cluster, exchange):
     sent_bytes = {}
     for distribution in ("uniform", "transactions"):

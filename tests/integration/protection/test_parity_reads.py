@@ -262,7 +262,7 @@ def test_parity_files_have_the_documented_format(start_cluster):
 
 @pytest.mark.parametrize(
     "record_size, record_count, route",
-    [(13, 3_000_000, "deferred"), (70_001, 700, "two-hop"), (1 << 20, 40, "direct"), (100, 3, "direct")],
+    [(13, 3_000_000, "deferred"), (70_001, 700, "grouped"), (1 << 20, 40, "direct"), (100, 3, "direct")],
 )
 def test_generated_records_of_any_size_are_rebuilt_while_two_workers_are_paused(
     start_cluster, record_size, record_count, route

@@ -1,8 +1,10 @@
 """With merge groups, a fault costs only the pieces and the range of the faulty worker, and never the right output."""
 
 import re
+from contextlib import closing
 
 import pytest
+from harness.network import Network
 from harness.records import assert_same_records, make_records_with_ties, sort_records
 from harness.small_disks import set_free_space, use_small_disks
 from harness.waiting import wait_until
@@ -10,20 +12,24 @@ from harness.waiting import wait_until
 RECORDS = make_records_with_ties(1_600_000)
 JOB_ID = "nightly"
 WORKER_COUNT = 8
+CLUSTER_OPTIONS = {"nodes": WORKER_COUNT, "disks": 2, "memory": "64MiB", "failure_timeout": "3s"}
 FAULTY_INDEX = 1
 # Each round takes about 20 s. A test lifts the limit once its fault has taken effect.
 SLOW_BANDWIDTH = "0.7MB/s"
 WAIT_TIMEOUT_SECONDS = 120
 
 
-def start_sort(start_cluster, *sort_options, protection="--parity", exchange="grouped", **cluster_options):
-    options = {"nodes": WORKER_COUNT, "disks": 2, "memory": "64MiB", "failure_timeout": "3s"} | cluster_options
-    cluster = start_cluster(**options)
+def submit_sort(cluster, *sort_options, protection="--parity", exchange="grouped"):
     cluster.throttle_workers("1GB/s")
     cluster.put_bytes("input", RECORDS, protection)
     cluster.throttle_workers(SLOW_BANDWIDTH)
     arguments = ["--job-id", JOB_ID, "--exchange", exchange, protection, *sort_options, "--detach"]
     cluster.run("sort", "input", "output", *arguments)
+
+
+def start_sort(start_cluster, *sort_options, protection="--parity", exchange="grouped", **cluster_options):
+    cluster = start_cluster(**CLUSTER_OPTIONS | cluster_options)
+    submit_sort(cluster, *sort_options, protection=protection, exchange=exchange)
     return cluster
 
 
@@ -196,6 +202,30 @@ def test_direct_sort_without_progress_continues_with_groups(start_cluster):
     assert ["before they made progress" in event["message"] for event in events if event["kind"] == "merge_groups"] == [
         True
     ]
+
+
+@pytest.mark.parametrize("phase", ["distribution", "merge"])
+def test_worker_with_the_only_replica_restarts(start_cluster, phase):
+    cluster = start_sort(start_cluster, protection="--replicas=1")
+    wait_for_phase(cluster, phase)
+    cluster.restart("worker", FAULTY_INDEX)
+    assert finish_sort(cluster)["counters"]["member_lost"] == 1
+
+
+@pytest.mark.parametrize("phase", ["distribution", "merge"])
+def test_partition_between_two_workers_evicts_one(start_cluster, phase):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+    with closing(Network(cluster)) as network:
+        for index in range(WORKER_COUNT):
+            cluster.kill("worker", index)
+        cluster.start()
+        submit_sort(cluster)
+        wait_for_phase(cluster, phase)
+        with network.block((FAULTY_INDEX, FAULTY_INDEX + 1), (FAULTY_INDEX + 1, FAULTY_INDEX)):
+            wait_for_event(cluster, "member_evicted")
+            counters = finish_sort(cluster)["counters"]
+    assert counters["member_evicted"] == 1
+    assert "member_lost" not in counters
 
 
 def test_cancellation_frees_the_buckets(start_cluster):

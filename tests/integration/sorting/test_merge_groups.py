@@ -105,3 +105,14 @@ def test_plan_compares_both_exchanges_with_and_without_a_loss(cluster):
     assert prediction["exchange_route"] == direct["exchange_route"] != grouped["exchange_route"] == "grouped"
     assert all(option["seconds_with_loss"] > option["seconds"] for option in (direct, grouped))
     assert prediction["exchange_reason"] in cluster.run("sort", "input", "output", "--dry-run").stdout.decode()
+
+
+@pytest.mark.parametrize("distribution", ["reversed", "heavy-keys"])
+def test_slow_receiver_of_data_larger_than_memory_does_not_deadlock(start_cluster, distribution):
+    cluster = start_cluster(nodes=6, disks=1, memory="48MiB", failure_timeout="3s")
+    cluster.run("generate", "input", "--records", 2_000_000, "--distribution", distribution, "--replicas", 1)
+    expected_records = sort_records(cluster.get_bytes("input"))
+    cluster.throttle_workers("20MB/s", [1])
+    counters = cluster.run_json("sort", "input", "output", "--exchange", "grouped", "--replicas", 1)["counters"]
+    assert not {"member_lost", "member_evicted", "buckets_lost"} & set(counters)
+    assert_same_records(cluster.get_bytes("output"), expected_records)

@@ -25,7 +25,7 @@ def list_distributions():
 
 def assert_sorts_correctly(cluster, input_data, record_size=100, key=("0:10",), exchange="auto"):
     status = cluster.run_json("sort", "input", "output", "--replace", "--exchange", exchange, *make_key_arguments(key))
-    assert ("two_hop_exchange" in status["counters"]) == (exchange == "two-hop")
+    assert ("merge_groups" in status["counters"]) == (exchange != "auto")
     assert_same_records(cluster.get_bytes("output"), sort_records(input_data, record_size, key), record_size)
     assert status["record_count"] == len(input_data) // record_size
     assert status["checksum"] == compute_checksum(input_data, record_size)
@@ -40,7 +40,7 @@ def test_help_lists_the_documented_distributions():
 
 
 @pytest.mark.parametrize(
-    "node_count, exchange", [(1, "auto"), (3, "auto"), (8, "auto"), (1, "two-hop"), (7, "two-hop"), (5, "grouped")]
+    "node_count, exchange", [(1, "auto"), (3, "auto"), (8, "auto"), (1, "grouped"), (7, "two-hop")]
 )
 def test_every_distribution(start_cluster, node_count, exchange):
     cluster = start_cluster(nodes=node_count, disks=2, memory=SMALL_MEMORY)

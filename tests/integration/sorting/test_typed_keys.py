@@ -84,7 +84,7 @@ def test_cluster_sorts_verifies_and_looks_up_blank_numbers(cluster):
     assert cluster.get_bytes("output", "--equals", "0") == b"".join(zeros)
 
 
-@pytest.mark.parametrize("exchange", [pytest.param("deferred", marks=pytest.mark.core), "two-hop"])
+@pytest.mark.parametrize("exchange", [pytest.param("deferred", marks=pytest.mark.core), "grouped"])
 def test_cluster_sorts_and_verifies_a_compound_key(cluster, exchange):
     records = draw_records(Random(1), COMPOUND_KEY, RECORD_SIZE, 30_000)
     put_records(cluster, records)

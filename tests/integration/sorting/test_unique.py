@@ -46,7 +46,7 @@ def test_sort_file_of_more_than_its_memory(tmp_path, mode):
 
 
 @pytest.mark.parametrize("mode", MODES)
-@pytest.mark.parametrize("key_size, exchange", [(10, "direct"), (10, "deferred"), (1, "two-hop"), (62, "auto")])
+@pytest.mark.parametrize("key_size, exchange", [(10, "direct"), (10, "deferred"), (1, "grouped"), (62, "auto")])
 def test_keys_that_ranges_divide(cluster, mode, key_size, exchange):
     data = make_records_with_duplicates(50_000, key_size)
     cluster.put_bytes("input", data)

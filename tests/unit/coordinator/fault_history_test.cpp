@@ -66,8 +66,8 @@ Counters check_histories(std::uint64_t seed_count, pb::ExchangeRoute route, Clus
 class FaultHistoryTest : public testing::TestWithParam<pb::ExchangeRoute> {};
 
 INSTANTIATE_TEST_SUITE_P(FaultHistory, FaultHistoryTest,
-                         testing::Values(pb::ExchangeRoute::direct, pb::ExchangeRoute::two_hop,
-                                         pb::ExchangeRoute::deferred, pb::ExchangeRoute::grouped),
+                         testing::Values(pb::ExchangeRoute::direct, pb::ExchangeRoute::deferred,
+                                         pb::ExchangeRoute::grouped),
                          [](const auto& info) { return pb::ExchangeRoute_Name(info.param); });
 
 TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {

@@ -14,12 +14,11 @@ TEST(PageBatcherTest, SendsEveryPageInBatchesWithinItsBudget) {
   std::vector<std::size_t> held_counts(kQueueCount);
   std::size_t sent_count = 0;
   std::size_t batch_count = 0;
-  PageBatcher batcher(kQueueCount, kMaxHeldCount,
-                      [&](std::uint32_t queue_index, const std::vector<ExchangePage>& pages) {
-                        EXPECT_EQ(pages.size(), std::exchange(held_counts[queue_index], 0));
-                        sent_count += pages.size();
-                        ++batch_count;
-                      });
+  PageBatcher batcher(kQueueCount, kMaxHeldCount, [&](std::uint32_t queue_index, const std::vector<Buffer>& pages) {
+    EXPECT_EQ(pages.size(), std::exchange(held_counts[queue_index], 0));
+    sent_count += pages.size();
+    ++batch_count;
+  });
   std::mt19937 random(1);
   for (std::size_t added_count = 1; added_count <= kPageCount; ++added_count) {
     const std::uint32_t queue_index = random() % kQueueCount;

@@ -7,7 +7,6 @@
 #include "coordinator/sort/finished_output.h"
 #include "coordinator/sort/round_planner.h"
 #include "coordinator/sort/unique_keys.h"
-#include "plan/load/relay_load.h"
 #include "plan/parity_settings.h"
 #include "plan/range_sizes.h"
 #include "plan/ranges/presorted_input.h"
@@ -81,11 +80,6 @@ RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, c
     groups->select_ranges(summaries);
     return Outcome::kSelected;
   }
-  const std::optional<exchange::RelayTopology> topology = exchange::make_relay_topology(spec);
-  if (topology && shape_.exchange_route == pb::ExchangeRoute::automatic &&
-      plan::has_overloaded_relay(*topology, summaries, ranges, shape_.record_size, plan_.predicted_scan_seconds())) {
-    return Outcome::kRelayOverloaded;
-  }
   plan_.mutable_ranges()->Add(ranges.begin(), ranges.end());
   if (spec.may_reread())
     *plan_.mutable_reread() =
@@ -154,10 +148,8 @@ std::vector<double> RangeSelector::choose_sizes(std::span<const pb::SampleSummar
     // Its task will fail.
     if (hardware.disks().empty()) hardware.add_disks();
     receivers.add_member(std::move(hardware), summaries[index].capacity());
-    scenario.hosts.push_back(get_relay_location(worker));
   }
-  pb::ExchangeRoute route = spec.may_reread() ? pb::ExchangeRoute::deferred : pb::ExchangeRoute::direct;
-  if (!spec.relay_group_indexes().empty()) route = pb::ExchangeRoute::two_hop;
+  const pb::ExchangeRoute route = spec.may_reread() ? pb::ExchangeRoute::deferred : pb::ExchangeRoute::direct;
   return plan::choose_range_sizes(
       receivers, add_parity_fraction(shape_, plan_), scenario, route, record_count * shape_.record_size,
       kPlannedSizeLimit * static_cast<double>(spec.max_output_record_count()) * shape_.record_size);

@@ -17,8 +17,6 @@ class RangeSelector {
   enum class Outcome {
     // The members have to send the summaries of get_stage(), from get_block_count() blocks.
     kSampleExtended,
-    // The round should start again with a direct exchange.
-    kRelayOverloaded,
     // The plan has its ranges.
     kSelected,
   };

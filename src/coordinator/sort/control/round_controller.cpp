@@ -38,10 +38,6 @@ void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, 
   pb::RoundSpec spec = make_round_spec(context_, parameters_, progress_, admission, groups_.get());
   spec.mutable_unfinished_ranges()->Add(unfinished_ranges.begin(), unfinished_ranges.end());
   parity_.plan_parity(parameters_.shape, spec);
-  if (const auto& group_indexes = spec.relay_group_indexes(); !group_indexes.empty()) {
-    context_.add_event("two_hop_exchange", fmt::format("member_count={} exchange records through group_count={}",
-                                                       group_indexes.size(), std::ranges::max(group_indexes) + 1));
-  }
   read_advisor_.update_advice();
   tasks_.start(std::move(spec), groups_.get());
 }
@@ -99,9 +95,6 @@ void RoundController::select_ranges() {
       context_.add_event("sample_extended",
                          fmt::format("each member samples block_count={}", range_selector_.get_block_count()));
       tasks_.request_sample(range_selector_.get_stage(), range_selector_.get_block_count());
-      break;
-    case RangeSelector::Outcome::kRelayOverloaded:
-      needs_direct_exchange_ = true;
       break;
     case RangeSelector::Outcome::kSelected:
       if (plan_.reread().has_presorted_input()) {

@@ -38,11 +38,9 @@ class RoundController {
   // The owner releases these tasks. Destruction does not, because a new leader may continue them.
   std::vector<TaskId> list_task_ids() const { return tasks_.list_task_ids(); }
 
-  // The round ends before its ranges are chosen, because a member was lost, a relay would be overloaded, or
-  // it is suspended.
-  bool is_aborted() const { return is_aborted_ || needs_direct_exchange_ || is_suspended_; }
+  // The round ends before its ranges are chosen, because a member was lost or it is suspended.
+  bool is_aborted() const { return is_aborted_ || is_suspended_; }
   bool is_suspended() const { return is_suspended_; }
-  bool needs_direct_exchange() const { return needs_direct_exchange_; }
   // Every active member has reported its result, and its parity.
   bool is_finished() const { return has_ranges() && members_.has_all_results() && parity_.is_finished(); }
   bool has_ranges() const { return !plan_.ranges().empty(); }
@@ -74,7 +72,6 @@ class RoundController {
   std::optional<SlowdownDetector> slowdown_detector_;
   bool is_aborted_ = false;
   bool is_suspended_ = false;
-  bool needs_direct_exchange_ = false;
 };
 
 }  // namespace pipesort::coordinator

@@ -53,10 +53,6 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
                                               find_min_memory_bytes(plan, context.get_workers())));
   spec.set_range_fraction(estimate_range_fraction(parameters, progress));
   spec.set_max_output_record_count(admission.max_output_record_count);
-  if (admission.model.prediction.exchange_route() == pb::ExchangeRoute::two_hop) {
-    const std::vector<std::uint32_t> group_indexes = plan_relay_groups(plan, context.get_workers());
-    spec.mutable_relay_group_indexes()->Add(group_indexes.begin(), group_indexes.end());
-  }
   spec.set_may_reread(admission.model.prediction.exchange_route() == pb::ExchangeRoute::deferred);
   for (const SortInput& input : parameters.inputs) {
     pb::InputDataset& dataset = *spec.add_inputs();

@@ -118,11 +118,7 @@ void SortJob::handle_round_change() {
 void SortJob::end_round() {
   breakdown_.end_round();
   const std::vector<TaskId> task_ids = round_->list_task_ids();
-  if (round_->needs_direct_exchange()) {
-    context_.add_event("relay_overloaded", "the round starts again with a direct exchange");
-    parameters_.shape.exchange_route = pb::ExchangeRoute::direct;
-    progress_.clear_round();
-  } else if (round_->is_suspended()) {
+  if (round_->is_suspended()) {
     progress_.clear_round();
   } else if (round_->is_aborted()) {
     context_.add_event("round_restarted", "a member left before the ranges were chosen");

@@ -83,7 +83,7 @@ pb::BucketPlan create_bucket_plan(const plan::SortShape& shape, WorkerList recei
 plan::GroupRoundShapes make_group_round_shapes(const plan::SortShape& shape, WorkerList receivers,
                                                const pb::BucketPlan& buckets) {
   const std::vector<pb::NodeHardware> nodes = list_usable_hardware(receivers);
-  return plan::make_group_round_shapes(plan::make_round_shape(nodes, shape, {}, pb::ExchangeRoute::direct),
+  return plan::make_group_round_shapes(plan::make_round_shape(nodes, shape, pb::ExchangeRoute::direct),
                                        buckets.group_sizes_size(), std::ranges::max(buckets.group_sizes()),
                                        std::ranges::min(nodes, {}, &pb::NodeHardware::memory_bytes).memory_bytes());
 }

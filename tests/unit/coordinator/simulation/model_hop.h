@@ -19,8 +19,8 @@ struct ModelPage {
   Buffer buffer;
 };
 
-// One member's end of one hop of an exchange: the real sender and receiver logic, with queues in place of connections.
-// Indexes are positions in the hop's list of members.
+// One member's end of an exchange: the real sender and receiver logic, with queues in place of connections.
+// Indexes are positions in the exchange's list of members.
 class ModelHop {
  public:
   ModelHop(World& world, std::size_t member_count);
