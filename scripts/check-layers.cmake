@@ -3,7 +3,7 @@
 cmake_minimum_required(VERSION 3.25)
 
 set(directories
-  util util/concurrency io io/disk record record/frames record/schema record/query
+  util util/concurrency io io/disk record record/frames record/schema record/formats record/query
   sort/partition sort/runs sort/buckets sort/merge sort/file
   net/security net/transport net/rpc exchange
   storage/files storage storage/parity storage/partition plan/ranges plan/load plan/groups plan catalog

@@ -58,6 +58,7 @@ class DatasetTask final : public Task {
         return run_ingest_task(run_, stop);
       case pb::DatasetTaskSpec::kKeyIndex:
         return run_key_index_task(run_, stop);
+      case pb::DatasetTaskSpec::kConvert:
       case pb::DatasetTaskSpec::KIND_NOT_SET:
         break;
     }

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+
+#include "proto/file_format.pb.h"
+#include "record/schema/record_sink.h"
+
+namespace pipesort::record {
+
+// Returns a sink that takes any bytes, and writes them as one gzip member or one zstd frame with a checksum. The result
+// does not depend on `thread_count`.
+std::unique_ptr<RecordSink> create_compressor(pb::Compression compression, std::size_t thread_count,
+                                              ByteSink write_bytes);
+
+}  // namespace pipesort::record

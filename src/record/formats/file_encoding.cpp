@@ -1,0 +1,83 @@
+#include "record/formats/file_encoding.h"
+
+#include <strings.h>
+
+#include "util/error.h"
+
+namespace pipesort::record {
+namespace {
+
+bool try_remove_extension(std::string_view& name, std::string_view extension) {
+  if (name.size() < extension.size() ||
+      strncasecmp(name.end() - extension.size(), extension.data(), extension.size()) != 0) {
+    return false;
+  }
+  name.remove_suffix(extension.size());
+  return true;
+}
+
+}  // namespace
+
+pb::FileEncoding FileEncoding::to_message() const {
+  pb::FileEncoding message;
+  message.set_format(format);
+  message.set_compression(compression);
+  return message;
+}
+
+FileEncoding choose_file_encoding(std::string_view name, pb::FileFormat format) {
+  FileEncoding encoding;
+  if (try_remove_extension(name, ".gz") || try_remove_extension(name, ".gzip")) {
+    encoding.compression = pb::gzip;
+  } else if (try_remove_extension(name, ".zst") || try_remove_extension(name, ".zstd")) {
+    encoding.compression = pb::zstd;
+  }
+  if (format != pb::by_extension) {
+    encoding.format = format;
+  } else if (try_remove_extension(name, ".csv")) {
+    encoding.format = pb::csv;
+  } else if (try_remove_extension(name, ".parquet")) {
+    encoding.format = pb::parquet;
+  }
+  return encoding;
+}
+
+FileEncoding choose_input_encoding(std::string_view name, pb::FileFormat format, bool has_schema) {
+  FileEncoding encoding = choose_file_encoding(name, format);
+  if (encoding.format == pb::parquet) {
+    throw InvalidInputError("input {}: the format parquet cannot be read; convert it to CSV or to records", name);
+  }
+  if (encoding.format != pb::csv || has_schema) return encoding;
+  if (format == pb::csv) throw InvalidInputError("input {}: the format csv needs --schema", name);
+  encoding.format = pb::records;
+  return encoding;
+}
+
+void refuse_other_compression(std::string_view name) {
+  for (const std::string_view extension :
+       {".7z", ".br", ".bz2", ".deflate", ".lz4", ".lzma", ".lzo", ".snappy", ".tgz", ".xz", ".zip"}) {
+    if (std::string_view stem = name; !try_remove_extension(stem, extension)) continue;
+    throw InvalidInputError("{} has the extension {}, but only gzip (.gz) and zstd (.zst) are supported", name,
+                            extension);
+  }
+}
+
+std::string get_file_extensions(const FileEncoding& encoding) {
+  std::string extensions = encoding.format == pb::records ? "" : "." + pb::FileFormat_Name(encoding.format);
+  if (encoding.compression != pb::uncompressed) extensions += encoding.compression == pb::gzip ? ".gz" : ".zst";
+  return extensions;
+}
+
+pb::FileFormat parse_file_format(const std::string& text) {
+  pb::FileFormat format = pb::by_extension;
+  if (pb::FileFormat_Parse(text, &format) && format != pb::by_extension) return format;
+  throw InvalidInputError("invalid format {:?}: expected records or csv", text);
+}
+
+pb::Compression parse_compression(const std::string& text) {
+  pb::Compression compression = pb::uncompressed;
+  if (text == "none" || pb::Compression_Parse(text, &compression)) return compression;
+  throw InvalidInputError("invalid compression {:?}: expected gzip, zstd or none", text);
+}
+
+}  // namespace pipesort::record
