@@ -18,6 +18,7 @@ from pathlib import Path
 
 from benchmark_cluster import LocalCluster, write_disk_emulation
 from profiles import PROFILES, Profile
+from start_host import HostCluster
 
 
 @dataclass(frozen=True)
@@ -243,7 +244,7 @@ def main() -> None:
     if arguments.draw_night:
         print(*draw_night(arguments.seed, profile, arguments.nodes))
         return
-    cluster = LocalCluster(Path(__file__).resolve().parents[1] / "build" / "pipesort", arguments.directory)
+    cluster = HostCluster(Path(__file__).resolve().parents[1] / "build" / "pipesort", arguments.directory)
     injector = FaultInjector(cluster, profile, arguments.nodes, arguments.seed, arguments.first_worker)
     injector.inject_on_schedule(resolve_faults(arguments.faults, arguments.nodes), threading.Event())
 

@@ -12,8 +12,15 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from benchmark_cluster import Document, create_memory_cgroup, join_cgroup, write_disk_emulation, write_link_emulation
-from cluster_directory import read_start_ticks
+from benchmark_cluster import (
+    Document,
+    LocalCluster,
+    create_memory_cgroup,
+    join_cgroup,
+    write_disk_emulation,
+    write_link_emulation,
+)
+from cluster_directory import has_same_start, read_process_fields, read_start_ticks
 from profiles import PROFILES
 
 ETCD_PORT = 2379
@@ -45,6 +52,35 @@ def format_toml(values: Document) -> str:
     return "".join(f"{key} = {json.dumps(value, default=str)}\n" for key, value in values.items())
 
 
+def spawn_process(entry: Document) -> None:
+    """Starts the command of an entry of cluster.json, and stores the identity of the process in the entry."""
+    with Path(entry["log"]).open("ab") as log:
+        process = subprocess.Popen(
+            entry["command"],
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            preexec_fn=None if entry["cgroup"] is None else partial(join_cgroup, Path(entry["cgroup"])),
+        )
+    entry.update(pid=process.pid, start_ticks=read_start_ticks(process.pid))
+
+
+def write_process_list(directory: Path, processes: list[Document]) -> None:
+    (directory / "cluster.json").write_text(json.dumps({"processes": processes}, default=str))
+
+
+class HostCluster(LocalCluster):
+    """The processes that this program has started on one host."""
+
+    def start(self, *options: object) -> None:
+        """Starts the processes that have exited, with their earlier commands."""
+        processes = self.list_processes()
+        for entry in processes:
+            if not has_same_start(entry) or read_process_fields(entry["pid"])[0] == "Z":
+                spawn_process(entry)
+        write_process_list(self.directory, processes)
+
+
 class Host:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
@@ -54,17 +90,10 @@ class Host:
 
     def spawn(self, role: str, name: str, command: list[object], cgroup: Path | None = None) -> Document:
         log_path = self.directory / f"{name}.log"
-        with log_path.open("ab") as log:
-            process = subprocess.Popen(
-                [str(argument) for argument in command],
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-                preexec_fn=None if cgroup is None else partial(join_cgroup, cgroup),
-            )
-        start_ticks = read_start_ticks(process.pid)
-        self.processes.append({"role": role, "pid": process.pid, "start_ticks": start_ticks, "log": log_path})
-        return self.processes[-1]
+        entry: Document = {"role": role, "command": list(map(str, command)), "log": log_path, "cgroup": cgroup}
+        spawn_process(entry)
+        self.processes.append(entry)
+        return entry
 
     def spawn_service(self, role: str, name: str, config: Document, cgroup: Path | None = None) -> Document:
         config_path = self.directory / f"{name}.toml"
@@ -126,7 +155,7 @@ class Host:
             self.start_control_plane()
         for local_index in range(self.arguments.workers):
             self.start_worker(local_index)
-        (self.directory / "cluster.json").write_text(json.dumps({"processes": self.processes}, default=str))
+        write_process_list(self.directory, self.processes)
 
 
 if __name__ == "__main__":

@@ -871,7 +871,7 @@ components:
         replica_count: {type: integer, minimum: 0, description: "Default: parity from five failure domains on, otherwise 2; the input's count if that is safer."}
         replace: {type: boolean}
         parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
-        exchange_route: {type: string, enum: [automatic, direct, two_hop, deferred, grouped], description: "Default: automatic. two_hop is another name for grouped."}
+        exchange_route: {type: string, enum: [automatic, direct, two_hop, deferred, grouped], description: "Default: automatic. two_hop is like grouped, but the sort is direct instead of refused if memory or space do not suffice."}
         compress: {type: boolean, description: "Stores the output compressed. Default: whether all inputs with records are compressed."}
         allow_empty: {type: boolean, description: "Accepts a result without records under replace."}
     GenerateRequest:

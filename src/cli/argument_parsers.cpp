@@ -112,7 +112,8 @@ pb::UniqueMode parse_unique_mode(const std::string& text) {
 pb::ExchangeRoute parse_exchange_route(const std::string& text) {
   if (text == "auto") return pb::ExchangeRoute::automatic;
   if (text == "direct") return pb::ExchangeRoute::direct;
-  if (text == "grouped" || text == "two-hop") return pb::ExchangeRoute::grouped;
+  if (text == "grouped") return pb::ExchangeRoute::grouped;
+  if (text == "two-hop") return pb::ExchangeRoute::two_hop;
   if (text == "deferred") return pb::ExchangeRoute::deferred;
   throw InvalidInputError("invalid exchange route \"{}\": expected auto, direct, deferred or grouped", text);
 }

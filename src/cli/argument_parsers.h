@@ -29,7 +29,7 @@ pb::KeyField parse_key_field(const std::string& text);
 // Parses first or last.
 pb::UniqueMode parse_unique_mode(const std::string& text);
 
-// Parses auto, direct, deferred or grouped, for which two-hop is another name.
+// Parses auto, direct, deferred, grouped or two-hop.
 pb::ExchangeRoute parse_exchange_route(const std::string& text);
 
 // Parses auto, binary or lines.

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -52,6 +53,8 @@ struct ExchangeOptions {
   double link_bytes_per_second = 0;
   // While the rounds of several jobs receive pages, each keeps a part of its grant window in proportion to this.
   double link_weight = 1;
+  // Workers that are not members, but whose connections from earlier rounds stay open for later ones.
+  std::set<std::uint64_t> kept_incarnations;
   // The connections are not kept for the next round.
   bool closes_connections = false;
   // Optional. Runs on the event loop when the status changes.

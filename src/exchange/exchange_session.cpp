@@ -42,7 +42,7 @@ ExchangeSession::~ExchangeSession() {
 }
 
 void ExchangeSession::start() {
-  std::set<std::uint64_t> incarnations;
+  std::set<std::uint64_t> incarnations = options_.kept_incarnations;
   for (const Peer& peer : peers_) incarnations.insert(peer.pair.remote);
   router_.disconnect_others(peers_.front().pair.local, incarnations);
   // Each member starts with its successor, so that the first attempts do not all go to member 0.

@@ -282,7 +282,10 @@ pb::Prediction compare_with_groups(std::span<const pb::NodeHardware> nodes, cons
   const auto get_expected_seconds = [&](const pb::ExchangeOption& option) {
     return option.seconds() + fault_count * std::max(0.0, option.seconds_with_loss() - option.seconds());
   };
-  if (shape.has_stalled) {
+  if (shape.exchange_route == pb::ExchangeRoute::two_hop) {
+    choice.set_exchange_route(pb::ExchangeRoute::grouped);
+    choice.set_exchange_reason("the sort asks for two hops");
+  } else if (shape.has_stalled) {
     choice.set_exchange_route(pb::ExchangeRoute::grouped);
     choice.set_exchange_reason("faults have ended several rounds before they made progress");
   } else if (fault_count < kMinExpectedFaultCount) {
@@ -308,7 +311,7 @@ SortPlan plan_sort(std::span<const pb::NodeHardware> nodes, const SortShape& sha
   pb::Prediction choice;
   if (shape.exchange_route == pb::ExchangeRoute::grouped && may_use_groups) {
     choice.set_exchange_route(pb::ExchangeRoute::grouped);
-  } else if (shape.exchange_route == pb::ExchangeRoute::automatic && may_use_groups) {
+  } else if ((shape.exchange_route == pb::automatic || shape.exchange_route == pb::two_hop) && may_use_groups) {
     choice = compare_with_groups(nodes, shape, scenario, choose_exchange_route(nodes, shape, scenario));
   } else {
     choice.set_exchange_route(choose_exchange_route(nodes, shape, scenario));

@@ -269,7 +269,7 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
       .output_replica_count =
           has_parity ? 1 : resolve_output_replica_count(request.replica_count(), max_replica_count, workers),
       .has_output_parity = has_parity,
-      .exchange_route = request.exchange_route() == pb::two_hop ? pb::grouped : request.exchange_route()};
+      .exchange_route = request.exchange_route()};
   pb::DatasetHeader protection = describe_output_protection(parameters.shape);
   inherit_rack_protection(replaced, workers, protection);
   parameters.shape.keeps_rack_protection = protection.keeps_rack_protection();

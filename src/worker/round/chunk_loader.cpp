@@ -32,14 +32,20 @@ void ChunkLoader::run(const std::stop_token& stop) {
   threads.run_and_join(std::bind_front(&ChunkLoader::run_fetch_threads, this));
 }
 
-// Most members never fetch. The disk monitor has the condition checked periodically.
+// Most members never fetch, or only a few chunks, so a thread starts only when all others are busy. The disk monitor
+// has the condition checked periodically.
 void ChunkLoader::run_fetch_threads(const std::stop_token& stop) {
-  round_.state.wait(stop, [this](const RoundState& state) { return round_.has_run_store && has_fetch(state); });
+  const auto lacks_thread = [this](const RoundState& state) {
+    return round_.has_run_store && idle_fetch_thread_count_ == 0 && has_fetch(state);
+  };
   ThreadGroup threads(stop);
-  const std::size_t thread_count = round_.settings.fetch_buffer_count * (round_.spec.has_rebuilt_input() ? 2 : 1);
-  for (std::size_t index = 0; index < thread_count; ++index)
-    threads.spawn("fetch", std::bind_front(&ChunkLoader::fetch_chunks, this));
-  threads.join();
+  threads.run_and_join([&](const std::stop_token& group_stop) {
+    while (true) {
+      round_.state.wait_and_modify(group_stop, lacks_thread,
+                                   [this](RoundState& /*state*/) { ++idle_fetch_thread_count_; });
+      threads.spawn("fetch", std::bind_front(&ChunkLoader::fetch_chunks, this));
+    }
+  });
 }
 
 void ChunkLoader::release_memory() {
@@ -129,6 +135,7 @@ void ChunkLoader::read_chunk(const ChunkRead& read, Buffer buffer, std::stop_sou
 void ChunkLoader::fetch_chunks(const std::stop_token& stop) {
   while (true) {
     const ChunkRead read = round_.state.wait_and_modify(stop, has_fetch, [&](RoundState& state) {
+      --idle_fetch_thread_count_;
       const ChunkRead taken = state.machine.get_sender().take_fetch();
       declare_reads(state);
       return taken;
@@ -136,6 +143,7 @@ void ChunkLoader::fetch_chunks(const std::stop_token& stop) {
     Buffer records = round_.fetch_chunk(read.chunk, stop);
     std::stop_source cancellation;
     round_.state.modify([&](RoundState& state) {
+      ++idle_fetch_thread_count_;
       if (!state.machine.get_sender().end_fetch(read)) return;
       loaded_chunks_.push_back({read, storage::PendingRead(std::move(records), nullptr)});
       if (cancellations_.contains(read.id)) cancellation = cancellations_.at(read.id);

@@ -52,6 +52,7 @@ class ChunkLoader {
   // By ChunkRead::id: cancels a pending local read.
   std::map<std::uint64_t, std::stop_source> cancellations_;
   std::vector<io::DeclaredBytes> declared_reads_;
+  std::size_t idle_fetch_thread_count_ = 0;
 
   std::atomic<double> read_seconds_ = 0;
   std::atomic<double> buffer_wait_seconds_ = 0;

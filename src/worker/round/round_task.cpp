@@ -40,6 +40,10 @@ exchange::ExchangeOptions make_exchange_options(Round& round) {
     const pb::RoundMember& member = round.get_member(index);
     options.members.push_back({member.address(), member.incarnation() ^ incarnation_mask});
   }
+  // The distribution round after a fault needs the connections to the other groups again.
+  if (round.spec.kind() == pb::merge_round) {
+    for (const pb::RoundMember& member : round.spec.members()) options.kept_incarnations.insert(member.incarnation());
+  }
   return options;
 }
 

@@ -40,7 +40,7 @@ def make_combination(name, memory_mebibytes, disk_bandwidth, options, merge_opti
     merges = MergeSettings(**{"feed_record_count": 4000, "load_methods": LOAD_METHODS, **merge_options})
     options = {"threads": 2, "link_bandwidth": "100MB/s", **options}
     # A disk that hangs is given up as stalled before `io_timeout`.
-    defaults = {"exchange_routes": ("auto", "grouped", "grouped"), "is_shared": True, "io_timeout": "8s"}
+    defaults = {"exchange_routes": ("auto", "grouped", "two-hop"), "is_shared": True, "io_timeout": "8s"}
     return Combination(name, memory_mebibytes, disk_bandwidth, options, merges=merges, **(defaults | fields))
 
 
@@ -97,7 +97,7 @@ LONG_RUN_COMBINATIONS = (
         # With priorities, they would starve the merges.
         is_shared=False,
         keys=(("0:10",), ("5:5", "50:1:desc")),
-        exchange_routes=("auto", "deferred", "deferred", "direct", "grouped", "grouped"),
+        exchange_routes=("auto", "deferred", "deferred", "direct", "grouped", "two-hop"),
         slow_link_bandwidth="1MB/s",
     ),
 )

@@ -57,7 +57,7 @@ IN_FIRST_PASS = {"pass_count": 0.5, "disk_bandwidth": "2MB/s"}
 IN_SECOND_PASS = {"pass_count": SECOND_PASS, "disk_bandwidth": "2MB/s"}
 DIRECTED_FAULTS = {
     "lost_sampler": make_fault("put-small", "direct", pause_worker, "round_restarted"),
-    "isolated_holder": make_fault("put-small", "grouped", cut_all_peer_links, "member_evicted", "round_truncated"),
+    "isolated_member": make_fault("put-small", "two-hop", cut_all_peer_links, "member_evicted", "round_truncated"),
     "early_lost_input": make_fault("put-single", "direct", cut_all_peer_links, "round_truncated"),
     "full_receiver": make_fault("put-large", "direct", fill_disks, "task_failed", pass_count=0, disk_bandwidth="4MB/s"),
     "lost_holder": make_fault("put-large", "grouped", crash_worker, "buckets_lost", **IN_FIRST_PASS),

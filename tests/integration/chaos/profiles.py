@@ -35,7 +35,7 @@ class Profile:
     io_timeout: str = "3s"
     record_size: int = 100
     keys: tuple = KEYS
-    exchange_routes: tuple = ("deferred", "direct", "grouped")
+    exchange_routes: tuple = ("deferred", "direct", "two-hop")
     # What some sort of every run must do.
     must_spill: bool = False
     must_reread: bool = False
@@ -61,7 +61,7 @@ SLOW_NETWORK = Profile(
     {"threads": 2, "link_bandwidth": "12MB/s"},
     record_size=77,
     keys=(("0:10",), ("0:1",), ("5:5", "50:1:desc"), ("70:7:desc", "0:30")),
-    exchange_routes=("deferred", "deferred", "deferred", "auto", "grouped"),
+    exchange_routes=("deferred", "deferred", "deferred", "auto", "two-hop"),
     must_reread=True,
     directed_faults=("early_lost_input",),
 )

@@ -16,9 +16,9 @@ JOB_COUNT = int(os.environ.get("PIPESORT_CHAOS_JOB_COUNT", 24))
 PARALLEL_CLUSTER_COUNT = max(1, len(os.sched_getaffinity(0)) // 2)
 
 LONG_RUN_JOB_COUNT = 200
-SHORT_RUN_FAULTS = ("isolated_holder",)
+SHORT_RUN_FAULTS = ("isolated_member",)
 LONG_RUN_FAULTS = (*SHORT_RUN_FAULTS, "early_lost_input", "full_receiver", "lost_sampler")
-SHORT_RUN_EVENTS = {"finished_ranges_lost", "parity_encoded", "recovery_round", "merge_groups"}
+SHORT_RUN_EVENTS = {"finished_ranges_lost", "parity_encoded", "recovery_round"}
 SHARED_RUN_EVENTS = {"coordinator_failover", "job_preempted", "recovery_round"}
 LONG_RUN_EVENTS = SHORT_RUN_EVENTS | {
     "bad_replica",

@@ -116,3 +116,12 @@ def test_slow_receiver_of_data_larger_than_memory_does_not_deadlock(start_cluste
     counters = cluster.run_json("sort", "input", "output", "--exchange", "grouped", "--replicas", 1)["counters"]
     assert not {"member_lost", "member_evicted", "buckets_lost"} & set(counters)
     assert_same_records(cluster.get_bytes("output"), expected_records)
+
+
+def test_two_hop_request_is_direct_if_groups_do_not_fit(start_cluster):
+    cluster = start_cluster(nodes=5, disks=2, memory="48MiB")
+    cluster.run("generate", "input", "--records", 100_000, "--parity")
+    arguments = ["sort", "input", "output", "--parity", "--exchange"]
+    assert "too small for merge groups" in cluster.run(*arguments, "grouped", expected_exit_code=EXIT_REFUSED).stderr
+    assert "merge_groups" not in cluster.run_json(*arguments, "two-hop")["counters"]
+    cluster.run("verify", "output", "--input", "input")
