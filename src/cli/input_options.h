@@ -2,6 +2,7 @@
 
 #include "cli/argument_parsers.h"
 #include "cli/command.h"
+#include "record/formats/file_encoding.h"
 #include "util/units.h"
 
 // The options of the commands that read users' files.
@@ -26,6 +27,12 @@ void add_layout_options(Command command, Options& options) {
       command, [&options](std::uint64_t size) { options.header_bytes = size; },
       [&options](std::uint64_t size) { options.trailer_bytes = size; },
       [&options](pb::RecordFormat format) { options.record_format = format; });
+}
+
+inline void add_decompress_option(Command command, std::optional<pb::Compression>& compression) {
+  command.add_option("--decompress", "gzip|zstd|none",
+                     "Of all inputs, such as stdin (default: by the extensions .gz and .zst)", compression,
+                     record::parse_compression);
 }
 
 }  // namespace pipesort::cli

@@ -13,6 +13,7 @@
 #include "client/reorder_buffer.h"
 #include "client/transfer.h"
 #include "io/file.h"
+#include "record/formats/file_sink.h"
 #include "record/key_values.h"
 #include "record/query/filtered_sink.h"
 #include "record/schema/schema.h"
@@ -69,17 +70,18 @@ class OutputStages {
  public:
   // `header` must outlive the object.
   OutputStages(const pb::DatasetHeader& header, const DownloadOptions& options, record::ByteSink write_bytes)
-      : format_(options.format) {
+      : encoding_(options.encoding) {
     const pb::Schema schema = record::get_schema(header);
     if (record::RecordFilter::is_needed(options.filter)) filter_.emplace(options.filter, schema, header.key());
-    format_sink_ = record::create_record_sink(format_, filter_ ? filter_->get_output_schema() : schema,
-                                              std::min(get_cpu_count(), kMaxFormatThreadCount), std::move(write_bytes));
+    format_sink_ = record::create_file_sink(
+        {encoding_, options.is_for_spreadsheet, std::min(get_cpu_count(), kMaxFormatThreadCount)},
+        filter_ ? filter_->get_output_schema() : schema, std::move(write_bytes));
     if (!filter_) return;
     filtered_sink_.emplace(*filter_, *format_sink_,
                            std::bind_front(describe_record, std::cref(header), selects_all_records(options)));
   }
 
-  bool changes_records() const { return filter_ || format_ != record::OutputFormat::kRecords; }
+  bool changes_records() const { return filter_ || !encoding_.is_plain(); }
   record::RecordSink& get_sink() { return filtered_sink_ ? *filtered_sink_ : *format_sink_; }
 
   // `downloaded` has the records that have come from the workers.
@@ -92,7 +94,7 @@ class OutputStages {
   }
 
  private:
-  const record::OutputFormat format_;
+  const record::FileEncoding encoding_;
   std::optional<record::RecordFilter> filter_;
   std::unique_ptr<record::RecordSink> format_sink_;
   std::optional<record::FilteredSink> filtered_sink_;

@@ -8,8 +8,8 @@
 
 #include "client/key_range.h"
 #include "proto/record_filter.pb.h"
+#include "record/formats/file_encoding.h"
 #include "record/query/key_line_checks.h"
-#include "record/schema/record_sink.h"
 #include "record/tally.h"
 
 namespace pipesort::net {
@@ -31,7 +31,8 @@ struct DownloadOptions {
   std::optional<std::string> key_lines;
   // Applies to the records that the members above select.
   pb::RecordFilter filter;
-  record::OutputFormat format = record::OutputFormat::kRecords;
+  record::FileEncoding encoding;
+  bool is_for_spreadsheet = false;
   // If set, it may return a schema to use instead of the dataset's.
   std::function<std::optional<pb::Schema>(std::uint32_t record_size)> load_schema;
   // If set, it is called on one thread at a time.

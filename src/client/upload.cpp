@@ -9,7 +9,8 @@
 #include "client/transfer.h"
 #include "client/upload_input.h"
 #include "record/content_hash.h"
-#include "record/input_reader.h"
+#include "record/formats/csv_mapping.h"
+#include "record/formats/input_reader.h"
 #include "record/sort_key.h"
 #include "storage/copied_files.h"
 #include "storage/file_writer.h"
@@ -46,11 +47,25 @@ std::size_t choose_max_block_bytes(std::uint64_t file_bytes) {
   return std::clamp(file_bytes / kMinBlocksPerFile, 2 * kMiB, storage::kMaxTransferSize);
 }
 
-// Returns nothing if any input is a stream.
+// A stream cannot be read twice.
+bool has_stream(const UploadListing& listing) {
+  return std::ranges::any_of(listing.inputs, [](const record::InputSource& input) { return !input.status; });
+}
+
+record::DecodeOptions make_decode_options(const UploadOptions& options) {
+  constexpr std::size_t kMaxThreadCount = 8;
+  const pb::PutRequest& request = options.request.put();
+  return {.format = options.format,
+          .compression = options.compression,
+          .csv_mapping = request.has_schema() ? record::create_csv_mapping(request.schema()) : nullptr,
+          .thread_count = std::min(get_cpu_count(), kMaxThreadCount)};
+}
+
+// Returns nothing if any input is a stream or needs decoding.
 std::optional<std::uint64_t> get_total_size(const std::vector<record::InputSource>& inputs) {
   std::uint64_t total_size = 0;
   for (const record::InputSource& input : inputs) {
-    if (!input.status) return std::nullopt;
+    if (!input.has_known_size()) return std::nullopt;
     total_size += input.get_size();
   }
   return total_size;
@@ -66,11 +81,11 @@ void validate_counts(const UploadListing& listing, const std::vector<std::uint64
   storage::validate_input_counts("the input has", counts, expectation, listing.skipped);
 }
 
-// Does nothing if an input is a stream, whose records are counted during the upload.
+// Does nothing if the records of an input are counted only during the upload.
 void validate_file_counts(const UploadListing& listing, const storage::InputExpectation& expectation) {
   std::vector<std::uint64_t> record_counts;
   for (const record::InputSource& input : listing.inputs) {
-    if (!input.status) return;
+    if (!input.has_known_size()) return;
     record_counts.push_back(input.file.get_record_count());
   }
   validate_counts(listing, record_counts, expectation);
@@ -398,7 +413,7 @@ bool try_cancel_own_job(ApiClient& api, const pb::JobRequest& request, pb::JobSt
 pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const UploadListing& listing,
                          const storage::InputExpectation& expectation, const std::stop_token& stop) {
   // A stream that has been read for the comparison cannot be uploaded, so under retry_failed it counts as changed.
-  if (request.retry_failed() && !get_total_size(listing.inputs))
+  if (request.retry_failed() && has_stream(listing))
     request.mutable_put()->set_source_fingerprint(generate_random_id());
   try {
     pb::JobStatus status = api.submit_job(request, stop);
@@ -407,7 +422,7 @@ pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const UploadLis
         summarize_inputs(listing, expectation, request.put().record_size(), status, stop);
     request.mutable_put()->set_source_fingerprint(summary.source_fingerprint());
     status = api.submit_job(request, stop);
-    if (!is_job_finished(status) && !get_total_size(listing.inputs)) {
+    if (!is_job_finished(status) && has_stream(listing)) {
       try_cancel_own_job(api, request, status);
       throw Error(ErrorCode::kFailed,
                   "job {} has started again while its records were compared with the stream, which cannot be read "
@@ -451,7 +466,7 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
   record::validate_record_size(layout.record_size);
   const storage::InputExpectation expectation{options.expected_file_count, options.expected_record_count,
                                               request.put().allow_empty()};
-  const UploadListing listing = list_upload_inputs(options.paths, layout);
+  const UploadListing listing = list_upload_inputs(options.paths, layout, make_decode_options(options));
   validate_file_counts(listing, expectation);
   request.mutable_put()->set_expected_bytes(get_total_size(listing.inputs).value_or(0));
   add_source_paths(options.paths, *request.mutable_put());
@@ -490,7 +505,7 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
     if (status.has_error()) return status;
     if (stop.stop_requested()) throw UnavailableError("interrupted; job {} was not cancelled", status.job_id());
     if (!status.is_upload_complete()) throw;
-    if (!get_total_size(listing.inputs)) {
+    if (has_stream(listing)) {
       throw UnavailableError(
           "another client has completed the upload of job {}; repeat the command to compare its records",
           status.job_id());

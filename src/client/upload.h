@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "proto/api.pb.h"
+#include "proto/file_format.pb.h"
 #include "record/input_validation.h"
 
 namespace pipesort::net {
@@ -26,6 +27,8 @@ struct UploadOptions {
   std::uint64_t header_bytes = 0;
   std::uint64_t trailer_bytes = 0;
   pb::RecordFormat record_format = pb::auto_detect;
+  pb::FileFormat format = pb::by_extension;
+  std::optional<pb::Compression> compression;
   std::optional<std::uint64_t> expected_file_count;
   std::optional<std::uint64_t> expected_record_count;
   // If set, it is called on one thread at a time. `total_bytes` is 0 if unknown.

@@ -14,7 +14,8 @@ namespace fs = std::filesystem;
 
 class InputLister {
  public:
-  explicit InputLister(const record::InputLayout& layout) : layout_(layout) {}
+  InputLister(const record::InputLayout& layout, const record::DecodeOptions& decoding)
+      : layout_(layout), decoding_(std::make_shared<record::DecodeOptions>(decoding)) {}
 
   void add_argument(const std::string& argument) {
     const std::size_t previous_count = listing_.inputs.size();
@@ -30,7 +31,7 @@ class InputLister {
       } else if (path != "-" && S_ISREG(status.st_mode)) {
         add_file(path, status, argument);
       } else if (path == argument) {
-        listing_.inputs.push_back(record::inspect_input_source(path, status, layout_));
+        listing_.inputs.push_back(record::inspect_input_source(path, status, layout_, decoding_));
       } else {
         throw InvalidInputError("input {} is neither a regular file nor a directory", path);
       }
@@ -65,18 +66,20 @@ class InputLister {
     storage::reject_unfinished_file(path, argument);
     // A shell may have expanded a pattern in an unfinished directory.
     if (path == argument) storage::reject_unfinished_directory(fs::absolute(path).parent_path());
-    listing_.inputs.push_back(record::inspect_input_source(path, status, layout_));
+    listing_.inputs.push_back(record::inspect_input_source(path, status, layout_, decoding_));
   }
 
   const record::InputLayout layout_;
+  const std::shared_ptr<const record::DecodeOptions> decoding_;
   UploadListing listing_;
   record::VisitedPaths visited_paths_;
 };
 
 }  // namespace
 
-UploadListing list_upload_inputs(const std::vector<std::string>& paths, const record::InputLayout& layout) {
-  InputLister lister(layout);
+UploadListing list_upload_inputs(const std::vector<std::string>& paths, const record::InputLayout& layout,
+                                 const record::DecodeOptions& decoding) {
+  InputLister lister(layout, decoding);
   for (const std::string& path : paths) lister.add_argument(path);
   return lister.take_listing();
 }

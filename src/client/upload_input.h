@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "record/input_source.h"
+#include "record/formats/input_source.h"
 
 namespace pipesort::client {
 
@@ -15,6 +15,7 @@ struct UploadListing {
 // Expands directories, recursively and in natural order, skipping names that begin with '_' or '.'. Throws
 // InvalidInputError for an unreadable path, a directory without files, unfinished input, a file that is reached twice,
 // and a file that does not fit `layout`.
-UploadListing list_upload_inputs(const std::vector<std::string>& paths, const record::InputLayout& layout);
+UploadListing list_upload_inputs(const std::vector<std::string>& paths, const record::InputLayout& layout,
+                                 const record::DecodeOptions& decoding = {});
 
 }  // namespace pipesort::client

@@ -229,7 +229,12 @@ std::optional<std::string> find_container_format(std::string_view file_head) {
   if (file_head.starts_with("Obj\x01") && file_head.find("avro.schema") != std::string_view::npos) name = "Avro";
   if (has_tar_checksum(file_head)) name = "tar";
   if (name.empty()) return std::nullopt;
-  return fmt::format("data in {} format; extract the records first", name);
+  std::string remedy = "extract the records first";
+  if (name == "gzip" || name == "zstd") {
+    remedy += fmt::format(", give the file the extension .{}, or for put and sort-file pass --decompress {}",
+                          name == "gzip" ? "gz" : "zst", name);
+  }
+  return fmt::format("data in {} format; {}", name, remedy);
 }
 
 std::optional<std::string> find_foreign_encoding(std::string_view head, std::size_t record_size) {

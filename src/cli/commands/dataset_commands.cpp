@@ -1,5 +1,3 @@
-#include <strings.h>
-
 #include <limits>
 
 #include "cli/commands/commands.h"
@@ -66,26 +64,16 @@ void add_lookup_options(Command command, client::KeyQuery& query) {
 struct GetArguments {
   client::DownloadOptions options;
   SchemaOptions schema;
-  std::optional<record::OutputFormat> format;
-  bool is_for_spreadsheet = false;
+  pb::FileFormat format = pb::by_extension;
 };
-
-record::OutputFormat parse_output_format(const std::string& text) {
-  if (text == "records") return record::OutputFormat::kRecords;
-  if (text == "csv") return record::OutputFormat::kCsv;
-  throw InvalidInputError("invalid format {:?}: expected records or csv", text);
-}
 
 client::DownloadOptions resolve_download_options(const GetArguments& arguments) {
   client::DownloadOptions options = arguments.options;
-  const bool has_csv_name = strcasecmp(std::filesystem::path(options.output_path).extension().c_str(), ".csv") == 0;
-  options.format =
-      arguments.format.value_or(has_csv_name ? record::OutputFormat::kCsv : record::OutputFormat::kRecords);
-  if (arguments.is_for_spreadsheet) {
-    if (arguments.format == record::OutputFormat::kRecords)
-      throw InvalidInputError("--spreadsheet excludes --format records");
-    options.format = record::OutputFormat::kSpreadsheetCsv;
-  }
+  record::refuse_other_compression(options.output_path);
+  if (options.is_for_spreadsheet && arguments.format != pb::by_extension && arguments.format != pb::csv)
+    throw InvalidInputError("--spreadsheet excludes --format {}", pb::FileFormat_Name(arguments.format));
+  options.encoding =
+      record::choose_file_encoding(options.output_path, options.is_for_spreadsheet ? pb::csv : arguments.format);
   options.filter.set_has_hex_keys(options.query.is_hex);
   // --hex alone is no lookup.
   if (!options.key_lines && options.query == client::KeyQuery{.is_hex = true}) options.query = {};
@@ -104,7 +92,10 @@ void add_get_command(Context& context, Command root) {
       .add_string("NAME", "", "Dataset to read, or a pattern such as 'night-*', whose datasets are merged by key",
                   options->name)
       .require();
-  command.add_path("FILE", "", "Appears atomically; - is stdout", options->output_path).require();
+  command
+      .add_path("FILE", "", "Appears atomically; - is stdout; compressed if it ends with .gz or .zst",
+                options->output_path)
+      .require();
   command.add_option("--partition", "K", "Only this partition, counted from 0", options->partition_index,
                      make_range_parser(0, kMaxUint32));
   add_lookup_options(command, options->query);
@@ -112,10 +103,10 @@ void add_get_command(Context& context, Command root) {
                      "Only the keys in this file, or - for stdin: one on each line, with tabs between fields",
                      options->key_lines, read_keys_file);
   add_filter_options(command, options->filter);
-  command.add_option("--format", "FORMAT", "records or csv (default: csv if FILE ends with .csv)", arguments->format,
-                     parse_output_format);
+  command.add_option("--format", "FORMAT", "records or csv (default: by the extension of FILE)", arguments->format,
+                     record::parse_file_format);
   command.add_flag("--spreadsheet", "CSV in which a spreadsheet keeps long numbers and formulas as text",
-                   arguments->is_for_spreadsheet);
+                   options->is_for_spreadsheet);
   arguments->schema.declare(command, " (default: that of the dataset)");
   command.set_action([&context, arguments] { run_get(context, resolve_download_options(*arguments)); });
 }

@@ -3,6 +3,7 @@
 #include "cli/job_runner.h"
 #include "cli/schema_options.h"
 #include "client/upload.h"
+#include "record/formats/file_encoding.h"
 #include "record/generator.h"
 #include "record/sort_key.h"
 #include "util/error.h"
@@ -13,6 +14,8 @@ namespace pipesort::cli {
 namespace {
 
 constexpr const char* kDefaultReplicaCount = "2, or 1 on a single node";
+constexpr const char* kInputFormatHelp =
+    "records, or csv with --schema (default: by each file's extension). .gz and .zst files are decompressed";
 constexpr const char* kExpectRecordsHelp = "Fail unless the files hold N records";
 constexpr const char* kExpectFilesHelp = "Fail unless there are N files, none of them empty";
 
@@ -70,6 +73,8 @@ void add_put_command(Context& context, Command root) {
   const auto complete_request = add_new_dataset_options(command, *options->request.mutable_put(), kDefaultReplicaCount);
   command.add_strings("PATH", "", "Files, directories, or - for stdin, in input order", options->paths).require();
   add_layout_options(command, *options);
+  command.add_option("--format", "FORMAT", kInputFormatHelp, options->format, record::parse_file_format);
+  add_decompress_option(command, options->compression);
   command.add_option("--expect-records", "N", kExpectRecordsHelp, options->expected_record_count, parse_count);
   command.add_option("--expect-files", "N", kExpectFilesHelp, options->expected_file_count, parse_count);
   add_job_options(command, options->request);

@@ -75,8 +75,7 @@ class MemberDecompressor : public Decompressor {
 
   [[noreturn]] void throw_foreign_data() const {
     if (get_consumed_bytes() > 0) throw_corrupt("other data follows the compressed data");
-    throw InvalidRecordError("{} is not in {} format, although its name has that extension", name_,
-                             pb::Compression_Name(compression_));
+    throw InvalidRecordError("{} is not in the expected format, {}", name_, pb::Compression_Name(compression_));
   }
 
   MutableBytes unread_;
@@ -156,6 +155,11 @@ class GzipDecompressor final : public MemberDecompressor {
   inflate_state state_;
 };
 
+// The decoder needs no more than the content.
+std::uint64_t get_window_size(const ZSTD_frameHeader& header) {
+  return std::min(header.windowSize, header.frameContentSize);
+}
+
 class ZstdDecompressor final : public MemberDecompressor {
  public:
   ZstdDecompressor(std::string name, ByteSource& input, WindowReserver reserve_window)
@@ -167,8 +171,7 @@ class ZstdDecompressor final : public MemberDecompressor {
     const std::size_t status = ZSTD_getFrameHeader(&header, unread_.data(), unread_.size());
     if (ZSTD_isError(status) != 0) throw_foreign_data();
     if (status > 0) throw_truncated();
-    // The decoder needs no more than the content.
-    const std::uint64_t window_bytes = std::min(header.windowSize, header.frameContentSize);
+    const std::uint64_t window_bytes = get_window_size(header);
     if (header.windowSize > std::uint64_t{1} << ZSTD_WINDOWLOG_MAX) throw_corrupt("the window exceeds 2 GiB");
     if (context_ && window_bytes <= window_bytes_) return true;
     context_.reset();
@@ -198,6 +201,11 @@ class ZstdDecompressor final : public MemberDecompressor {
 };
 
 }  // namespace
+
+std::size_t find_first_window_size(std::string_view head) {
+  ZSTD_frameHeader header{};
+  return ZSTD_getFrameHeader(&header, head.data(), head.size()) == 0 ? get_window_size(header) : 0;
+}
 
 std::unique_ptr<Decompressor> create_decompressor(pb::Compression compression, std::string name, ByteSource& input,
                                                   WindowReserver reserve_window) {

@@ -23,6 +23,9 @@ class Decompressor : public ByteSource {
   virtual std::uint64_t get_consumed_bytes() const = 0;
 };
 
+// Returns the window that the first zstd frame of a file needs, or zero if `head` does not begin with one.
+std::size_t find_first_window_size(std::string_view head);
+
 // Decodes all gzip members or zstd frames of `input`, which must outlive the result. Its read() throws
 // InvalidRecordError, which begins with `name`, if the input is truncated, corrupt or followed by other data.
 // `reserve_window` may be empty.

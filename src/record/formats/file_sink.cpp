@@ -6,23 +6,21 @@
 namespace pipesort::record {
 namespace {
 
-class CompressedSink final : public RecordSink {
+class ChainedSink final : public RecordSink {
  public:
-  CompressedSink(const FileSinkOptions& options, OutputFormat format, const pb::Schema& schema, ByteSink write_bytes)
-      : compressor_(create_compressor(options.encoding.compression, options.thread_count, std::move(write_bytes))),
-        formatter_(create_record_sink(format, schema, options.thread_count,
-                                      std::bind_front(&RecordSink::write, compressor_.get()))) {}
+  ChainedSink(const SinkFactory& create_first, std::unique_ptr<RecordSink> second)
+      : second_(std::move(second)), first_(create_first(std::bind_front(&RecordSink::write, second_.get()))) {}
 
-  void write(Bytes records) override { formatter_->write(records); }
+  void write(Bytes records) override { first_->write(records); }
 
   void finish() override {
-    formatter_->finish();
-    compressor_->finish();
+    first_->finish();
+    second_->finish();
   }
 
  private:
-  const std::unique_ptr<RecordSink> compressor_;
-  const std::unique_ptr<RecordSink> formatter_;
+  const std::unique_ptr<RecordSink> second_;
+  const std::unique_ptr<RecordSink> first_;
 };
 
 }  // namespace
@@ -42,9 +40,14 @@ std::unique_ptr<RecordSink> create_file_sink(const FileSinkOptions& options, con
   OutputFormat format = OutputFormat::kRecords;
   if (options.encoding.format == pb::csv)
     format = options.is_for_spreadsheet ? OutputFormat::kSpreadsheetCsv : OutputFormat::kCsv;
-  if (options.encoding.compression == pb::uncompressed)
-    return create_record_sink(format, schema, options.thread_count, std::move(write_bytes));
-  return std::make_unique<CompressedSink>(options, format, schema, std::move(write_bytes));
+  const auto create_formatter = std::bind_front(create_record_sink, format, std::cref(schema), options.thread_count);
+  if (options.encoding.compression == pb::uncompressed) return create_formatter(std::move(write_bytes));
+  return chain_sinks(create_formatter,
+                     create_compressor(options.encoding.compression, options.thread_count, std::move(write_bytes)));
+}
+
+std::unique_ptr<RecordSink> chain_sinks(const SinkFactory& create_first, std::unique_ptr<RecordSink> second) {
+  return std::make_unique<ChainedSink>(create_first, std::move(second));
 }
 
 }  // namespace pipesort::record

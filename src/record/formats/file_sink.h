@@ -25,4 +25,9 @@ std::size_t estimate_sink_memory(const FileSinkOptions& options);
 std::unique_ptr<RecordSink> create_file_sink(const FileSinkOptions& options, const pb::Schema& schema,
                                              ByteSink write_bytes);
 
+using SinkFactory = std::function<std::unique_ptr<RecordSink>(ByteSink write_bytes)>;
+
+// Returns the result of `create_first`, whose bytes go to `second`.
+std::unique_ptr<RecordSink> chain_sinks(const SinkFactory& create_first, std::unique_ptr<RecordSink> second);
+
 }  // namespace pipesort::record

@@ -21,14 +21,17 @@ void InputChunk::check_lines(Bytes tile) const {
   if (source != nullptr) source->file.check_lines(tile, offset + (tile.data() - records.data()));
 }
 
-FileInput::FileInput(const std::vector<std::string>& paths, const record::InputLayout& layout)
+FileInput::FileInput(const std::vector<std::string>& paths, const record::InputLayout& layout,
+                     const record::DecodeOptions& decoding)
     : record_size_(layout.record_size) {
+  const auto shared_decoding = std::make_shared<const record::DecodeOptions>(decoding);
   record::VisitedPaths visited_paths;
   for (const std::string& path : paths) {
     const struct stat status = visited_paths.visit_path(path);
     if (S_ISDIR(status.st_mode)) throw InvalidInputError("input {} is a directory, not a regular file or a pipe", path);
-    const record::InputSource& source = sources_.emplace_back(record::inspect_input_source(path, status, layout));
-    if (source.status) first_ordinals_.push_back(first_ordinals_.back() + source.file.get_record_count());
+    const record::InputSource& source =
+        sources_.emplace_back(record::inspect_input_source(path, status, layout, shared_decoding));
+    if (source.has_known_size()) first_ordinals_.push_back(first_ordinals_.back() + source.file.get_record_count());
   }
   if (first_ordinals_.size() > sources_.size()) return;
   first_ordinals_.clear();

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "io/disk/disk.h"
-#include "record/input_reader.h"
+#include "record/formats/input_reader.h"
 #include "util/concurrency/mutex.h"
 
 namespace pipesort::sort {
@@ -30,11 +30,13 @@ struct InputChunk {
 // The files and streams of a sort, as one sequence of records. Thread-safe.
 //
 // Files are read in parallel and past the page cache. If there is a stream, everything is read in order, and only once.
+// A file that needs decoding counts as a stream.
 class FileInput {
  public:
   // "-" is standard input. Throws InvalidInputError if a path is unreadable or a directory, a file is named twice, or
   // it does not fit `layout`.
-  FileInput(const std::vector<std::string>& paths, const record::InputLayout& layout);
+  FileInput(const std::vector<std::string>& paths, const record::InputLayout& layout,
+            const record::DecodeOptions& decoding = {});
 
   // Returns nothing if there is a stream.
   std::optional<std::uint64_t> get_record_count() const;

@@ -28,7 +28,8 @@ MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyForm
                        std::uint64_t record_count) {
   const std::size_t filter_bytes =
       options.filter != nullptr ? options.filter->get_memory_bytes(options.thread_count) : 0;
-  const std::size_t overhead_bytes = kProcessOverheadBytes + kKeyCopyCount * format.get_sort_key_size() + filter_bytes;
+  const std::size_t overhead_bytes = kProcessOverheadBytes + kKeyCopyCount * format.get_sort_key_size() +
+                                     options.conversion.memory_bytes + filter_bytes;
   const std::size_t usable_bytes = options.memory_bytes - std::min(options.memory_bytes, overhead_bytes);
   const std::size_t target_batch_bytes = std::clamp(usable_bytes / 100, kMinBatchBytes, kMaxBatchBytes);
   MemoryPlan plan{.chunk_record_count = divide_rounding_up(target_batch_bytes, format.get_tagged_size())};

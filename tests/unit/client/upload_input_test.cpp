@@ -5,7 +5,7 @@
 #include <array>
 
 #include "io/small_file.h"
-#include "record/input_reader.h"
+#include "record/formats/input_reader.h"
 #include "temporary_directory.h"
 #include "util/error.h"
 

@@ -103,7 +103,7 @@ TEST_P(CompressionTest, NoFlippedBitChangesTheResult) {
 
 TEST_P(CompressionTest, RefusesOtherData) {
   EXPECT_THAT([&] { decompress_text(GetParam(), generate_text(100)); },
-              ThrowsMessage<InvalidRecordError>(HasSubstr("although its name has that extension")));
+              ThrowsMessage<InvalidRecordError>(HasSubstr("is not in the expected format")));
   EXPECT_THAT([&] { decompress_text(GetParam(), compress_text(GetParam(), "a") + std::string("\0\0\0\0\0text", 9)); },
               ThrowsMessage<InvalidRecordError>(HasSubstr("other data follows")));
 }

@@ -1,27 +1,26 @@
-#include "record/input_source.h"
-
-#include <algorithm>
+#include "record/formats/input_source.h"
 
 #include "io/output_path.h"
-#include "util/numeric.h"
 
 namespace pipesort::record {
-namespace {
 
-constexpr std::uint64_t kMaxStreamSkipBytes = 64 * kMiB;
-
-}  // namespace
-
-InputSource inspect_input_source(const std::string& path, const struct stat& status, const InputLayout& layout) {
+InputSource inspect_input_source(const std::string& path, const struct stat& status, const InputLayout& layout,
+                                 const std::shared_ptr<const DecodeOptions>& decoding) {
+  // GCC 12 destroys a nested aggregate twice if a later initializer throws.
+  const FileEncoding encoding = decoding->choose_encoding(path);
+  InputSource input{.file = {path, layout}, .encoding = encoding, .decoding = decoding};
   if (path != "-" && S_ISREG(status.st_mode)) {
     io::reject_consumed_descriptor(path);
-    return {inspect_input_file(path, status.st_size, layout), io::convert_status(status)};
+    input.status = io::convert_status(status);
+    input.file.size = status.st_size;
   }
-  if (std::max(layout.header_bytes, layout.trailer_bytes) > kMaxStreamSkipBytes) {
-    throw InvalidInputError("input {}: header_bytes={} or trailer_bytes={} exceeds the limit of {} for a stream", path,
-                            layout.header_bytes, layout.trailer_bytes, kMaxStreamSkipBytes);
+  if (input.has_known_size()) {
+    input.file = inspect_input_file(path, status.st_size, layout);
+  } else {
+    validate_stream_layout(path, layout);
   }
-  return {.file = {path, layout}};
+  if (input.status && layout.format == pb::auto_detect) refuse_other_compression(path);
+  return input;
 }
 
 struct stat VisitedPaths::visit_path(const std::string& path) {

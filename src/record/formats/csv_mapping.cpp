@@ -1,0 +1,144 @@
+#include "record/formats/csv_mapping.h"
+
+#include <algorithm>
+#include <map>
+
+#include "record/formats/field_encoder.h"
+#include "record/schema/field_values.h"
+#include "record/schema/schema.h"
+#include "util/utf8.h"
+
+namespace pipesort::record {
+namespace {
+
+[[noreturn]] void throw_ambiguous_number() {
+  throw InvalidInputError(
+      "is ambiguous, because its comma or point may separate thousands or the fraction; write it without thousands "
+      "separators, or with another number of decimal places than 3");
+}
+
+// The fields of a schema that have columns. Immutable.
+class SchemaColumns {
+ public:
+  explicit SchemaColumns(const pb::Schema& schema)
+      : blank_record_(schema.record_size(), TextEncoding::get(schema.encoding()).get_blank()) {
+    std::vector<std::uint16_t> use_counts(schema.record_size());
+    for (const pb::SchemaField& field : schema.fields()) {
+      if (field.overlay()) continue;
+      const TextEncoding* encoding = &get_field_encoding(schema, field);
+      const FieldEncoder encoder(field, codes_.try_emplace(encoding, *encoding).first->second);
+      fields_.push_back({encoder, field.offset(), field.length(), is_numeric(field), field.scale()});
+      names_.push_back(field.name());
+      blank_record_.replace(field.offset(), field.length(), field.length(), encoder.get_padding());
+      for (std::uint16_t& count : std::span(use_counts).subspan(field.offset(), field.length())) ++count;
+    }
+    has_overlaps_ = std::ranges::max(use_counts) > 1;
+  }
+
+  const std::vector<std::string>& get_names() const { return names_; }
+
+  // Returns the index of each field's column, followed by those of the columns without a name.
+  std::vector<std::size_t> match_header(const CsvHeader& header) const {
+    const std::vector<std::optional<std::size_t>> found_indexes = find_csv_columns(header, names_);
+    // The row may be a record then, so the message has none of its cells.
+    if (std::ranges::none_of(found_indexes, [](const auto& index) { return index.has_value(); })) {
+      throw InvalidInputError("has none of the names of the schema, such as {:?}; the first row must name the columns",
+                              names_.front());
+    }
+    std::vector<std::size_t> indexes;
+    std::vector<bool> has_field(header.names.size());
+    for (const std::optional<std::size_t>& index : found_indexes) {
+      if (!index) throw InvalidInputError("has no column for the field {:?}", names_[indexes.size()]);
+      has_field[indexes.emplace_back(*index)] = true;
+    }
+    for (std::size_t index = 0; index < header.names.size(); ++index) {
+      if (has_field[index]) continue;
+      if (!header.names[index].empty()) {
+        throw InvalidInputError("has column {} ({:?}), for which the schema has no field", index + 1,
+                                replace_invalid_utf8(header.names[index].substr(0, kMaxFieldNameSize)));
+      }
+      indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  void encode_row(std::span<const std::size_t> column_indexes, char separator, const CsvRow& row, bool is_ascii,
+                  char* record) const {
+    blank_record_.copy(record, blank_record_.size());
+    std::string buffer;
+    std::size_t index = 0;
+    const auto encode_field = [&](char* destination) {
+      const Field& field = fields_[index];
+      std::string_view value = row.cells[column_indexes[index]];
+      if (field.is_numeric && separator != ',') {
+        // A field with three decimal places explains the digits.
+        if (field.scale != 3 && may_separate_thousands(value, separator)) throw_ambiguous_number();
+        value = convert_decimal_comma(value, separator, buffer);
+      }
+      field.encoder.encode_value(value, is_ascii, destination);
+    };
+    try {
+      for (; index < fields_.size(); ++index) encode_field(record + fields_[index].offset);
+      for (; index < column_indexes.size(); ++index) {
+        if (!row.cells[column_indexes[index]].empty())
+          throw InvalidInputError("has a value, but no name in the header");
+      }
+      for (index = 0; has_overlaps_ && index < fields_.size(); ++index) {
+        std::string bytes(fields_[index].length, fields_[index].encoder.get_padding());
+        encode_field(bytes.data());
+        if (bytes != std::string_view(record + fields_[index].offset, bytes.size()))
+          throw InvalidInputError("contradicts another column, whose field overlaps its own");
+      }
+    } catch (const InvalidInputError& error) {
+      throw CsvCellError(column_indexes[index], "{}", error.what());
+    }
+  }
+
+ private:
+  struct Field {
+    FieldEncoder encoder;
+    std::uint32_t offset = 0;
+    std::uint32_t length = 0;
+    bool is_numeric = false;
+    int scale = 0;
+  };
+
+  std::string blank_record_;
+  std::map<const TextEncoding*, CharacterCodes> codes_;
+  std::vector<Field> fields_;
+  std::vector<std::string> names_;
+  bool has_overlaps_ = false;
+};
+
+}  // namespace
+
+std::shared_ptr<const CsvMapping> create_csv_mapping(const pb::Schema& schema) {
+  const auto columns = std::make_shared<const SchemaColumns>(schema);
+  const auto create_encoder = [columns](const CsvHeader& header) -> CsvRowEncoder {
+    return [columns, indexes = columns->match_header(header), separator = header.separator](
+               const CsvRow& row, bool is_ascii, std::byte* record) {
+      columns->encode_row(indexes, separator, row, is_ascii, reinterpret_cast<char*>(record));
+    };
+  };
+  return std::make_shared<CsvMapping>(CsvMapping{schema.record_size(), columns->get_names(), create_encoder});
+}
+
+std::string_view convert_decimal_comma(std::string_view value, char separator, std::string& buffer) {
+  const std::size_t offset = separator == ',' ? std::string_view::npos : value.find(',');
+  if (offset == std::string_view::npos) return value;
+  buffer = value;
+  buffer[offset] = '.';
+  return buffer;
+}
+
+bool may_separate_thousands(std::string_view value, char separator) {
+  while (value.ends_with(' ') || value.ends_with('-')) value.remove_suffix(1);
+  if (separator == ',' || value.size() < 5) return false;
+  const char mark = value[value.size() - 4];
+  if (mark != ',' && (mark != '.' || separator != ';')) return false;
+  value.remove_prefix(value.find_first_not_of(" +-"));
+  const auto digit_count = std::ranges::count_if(value, [](char byte) { return byte >= '0' && byte <= '9'; });
+  return value.size() >= 5 && value.size() <= 7 && value.front() != '0' && digit_count + 1 == std::ssize(value);
+}
+
+}  // namespace pipesort::record
