@@ -61,7 +61,8 @@ def test_other_extensions_are_refused(cluster, tmp_path, name):
     path = write_file(tmp_path / name, RECORDS)
     output = tmp_path / f"output-{name}"
     plain = write_file(tmp_path / "plain", RECORDS)
-    for arguments in (["put", "x", path], ["sort-file", path, "-"], ["sort-file", plain, output], ["get", "input", output]):
+    readers = [["put", "x", path], ["sort-file", path, "-"]]
+    for arguments in [*readers, ["sort-file", plain, output], ["get", "input", output]]:
         assert path.suffix[1:] in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
     assert not output.exists()
 
@@ -119,7 +120,8 @@ def test_sort_file_sorts_csv_by_named_columns(tmp_path, has_schema):
     options = ["--schema", write_payment_schema(tmp_path)] if has_schema else []
     run_pipesort("sort-file", *inputs, tmp_path / "c.csv.gz", "--key", "Shop", "--key", "amount:desc", *options)
     rows.sort(key=lambda row: (row[1], -Decimal(row[2])))
-    assert decompress_file(tmp_path / "c.csv.gz") == format_payments(rows, lineterminator="\n" if has_schema else "\r\n")
+    expected = format_payments(rows, lineterminator="\n" if has_schema else "\r\n")
+    assert decompress_file(tmp_path / "c.csv.gz") == expected
 
 
 @pytest.mark.parametrize(
@@ -147,7 +149,8 @@ def test_csv_without_a_schema_keeps_its_rows_as_they_are(tmp_path, rows, expecte
     ],
 )
 def test_unclear_csv_without_a_schema_is_refused(tmp_path, data, options, expected_text):
-    assert expected_text in sort_csv(tmp_path, data, "--key", "id", *options, expected_exit_code=EXIT_INVALID_INPUT).stderr
+    result = sort_csv(tmp_path, data, "--key", "id", *options, expected_exit_code=EXIT_INVALID_INPUT)
+    assert expected_text in result.stderr
 
 
 def test_csv_file_with_lines_of_one_size_is_still_records(tmp_path):
