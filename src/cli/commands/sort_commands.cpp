@@ -4,6 +4,7 @@
 #include "cli/job_runner.h"
 #include "cli/progress_line.h"
 #include "cli/schema_options.h"
+#include "cli/sort_file_formats.h"
 #include "cli/text_output.h"
 #include "io/output_path.h"
 #include "io/paths.h"
@@ -123,13 +124,17 @@ void run_sort_file(Context& context, const SortFileArguments& arguments) {
   pb::Schema schema = arguments.schema.load(arguments.record_size).value_or(pb::Schema());
   if (schema.fields().empty())
     schema.set_record_size(arguments.record_size > 0 ? arguments.record_size : record::kDefaultRecordSize);
+  record::KeyFieldMessages key = arguments.key;
+  SortFileFormats formats(options);
+  formats.prepare_inputs(schema, key, record::RecordFilter::is_needed(arguments.filter), context.get_stop_token());
   options.record_size = schema.record_size();
-  record::KeyFieldMessages key = record::resolve_key_names(schema, arguments.key);
+  key = record::resolve_key_names(schema, key);
   if (key.empty()) key.Add()->set_length(options.key.front().length);
   options.key = record::convert_key_fields(key);
   std::optional<record::RecordFilter> filter;
   if (record::RecordFilter::is_needed(arguments.filter))
     options.filter = &filter.emplace(arguments.filter, schema, key);
+  formats.prepare_output(schema);
   const bool uses_stdout = io::is_standard_output(options.output_path);
   if (uses_stdout && context.is_json()) {
     throw InvalidInputError("--json and OUTPUT={} both need stdout", options.output_path.string());
@@ -179,6 +184,7 @@ void add_sort_file_command(Context& context, Command root) {
                      arguments->record_size, parse_record_size);
   arguments->schema.declare(command, "");
   add_layout_options(command, options);
+  SortFileFormats::declare(command, options);
   add_key_option(command, arguments->key);
   add_unique_option(command, [&options](pb::UniqueMode mode) { options.unique = mode; });
   add_filter_options(command, arguments->filter);

@@ -3,11 +3,11 @@
 #include <numeric>
 
 #include "io/disk/disk_set.h"
+#include "sort/file/encoded_output.h"
 #include "sort/file/file_scanner.h"
 #include "sort/file/file_targets.h"
 #include "sort/file/memory_plan.h"
 #include "sort/file/output_file.h"
-#include "sort/file/output_stream.h"
 #include "sort/merge/run_store.h"
 #include "sort/runs/block.h"
 #include "util/concurrency/blocking_queue.h"
@@ -139,7 +139,8 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   validate_options(options);
   FileTargets targets = resolve_file_targets(options.input_paths, options.output_path, options.temp_directories);
   FileInput input(options.input_paths,
-                  {options.record_size, options.header_bytes, options.trailer_bytes, options.record_format});
+                  {options.record_size, options.header_bytes, options.trailer_bytes, options.record_format},
+                  options.conversion.decoding);
   // As with a stream, the size of a filtered input is known only after the scan.
   const bool has_record_count = input.get_record_count() && filter == nullptr;
   const std::uint64_t record_count = has_record_count ? input.get_record_count().value_or(0) : 0;
@@ -152,19 +153,21 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   io::Disk& file_disk = file_disks.get_disk(0);
   io::DiskSet run_disks(list_disks(targets.temp_directories));
   const std::uint64_t run_bytes = has_record_count ? estimate_run_bytes(format, plan.store) : 0;
-  validate_free_space(file_disk, is_stream ? 0 : record_count * record_size, run_disks, run_bytes);
+  const bool is_encoded = is_stream || options.conversion.create_sink;
+  validate_free_space(file_disk, is_encoded ? 0 : record_count * record_size, run_disks, run_bytes);
 
   const auto arena = std::make_shared<MemoryArena>(plan.store.memory_bytes + plan.buffer_count * plan.buffer_size);
   const auto buffers = std::make_shared<BufferPool>(arena, plan.buffer_size, plan.buffer_count);
   RunStore store(format, arena, run_disks, plan.store, stop);
   ProgressReporter progress(options, input.get_record_count().value_or(0));
   std::optional<OutputFile> output_file;
-  std::optional<OutputStream> output_stream;
+  std::optional<EncodedOutput> encoded_output;
   const auto create_output = [&](std::uint64_t count) -> OutputSink* {
     OutputFile::Options output_options{targets.output_path, record_size, count, plan.chunk_record_count,
                                        std::bind_front(&ProgressReporter::set_written_records, &progress)};
-    if (is_stream) return &output_stream.emplace(std::move(output_options), std::move(targets.output_stream), buffers);
-    return &output_file.emplace(std::move(output_options), file_disk, buffers);
+    if (!is_encoded) return &output_file.emplace(std::move(output_options), file_disk, buffers);
+    return &encoded_output.emplace(std::move(output_options), options.conversion.create_sink,
+                                   std::move(targets.output_stream), file_disk, buffers);
   };
   const bool may_reread = run_bytes > 0 && !has_dedicated_run_disks(run_disks, input, is_stream ? nullptr : &file_disk);
   BlockingQueue<std::uint64_t> kept_counts;
@@ -194,12 +197,13 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   const record::UnmatchedKeys unmatched_keys =
       filter != nullptr ? filter->check_omitted_keys() : record::UnmatchedKeys();
   if (output == nullptr) {
-    validate_free_space(file_disk, is_stream ? 0 : tally.projected.record_count * record_size, run_disks, 0);
+    validate_free_space(file_disk, is_encoded ? 0 : tally.projected.record_count * record_size, run_disks, 0);
     output = create_output(tally.projected.record_count);
   }
   progress.set_output_size(tally.projected.record_count);
   FileSortResult result = merge_output(store, scanner, *output, options.unique, tally, stop);
   if (output_file) output_file->commit(options.may_replace_output, stop);
+  if (encoded_output) encoded_output->commit(options.may_replace_output, stop);
   result.elapsed_seconds = stopwatch.get_seconds();
   result.unmatched_omitted_keys = unmatched_keys;
   return result;

@@ -9,6 +9,7 @@
 #include "record/query/record_filter.h"
 #include "record/sort_key.h"
 #include "record/tally.h"
+#include "sort/file/file_conversion.h"
 
 namespace pipesort::sort {
 
@@ -31,6 +32,7 @@ struct FileSortOptions {
   std::uint64_t header_bytes = 0;
   std::uint64_t trailer_bytes = 0;
   pb::RecordFormat record_format = pb::auto_detect;
+  FileConversion conversion = {};
   std::vector<record::KeyField> key = {{.offset = 0, .length = 10}};
   pb::UniqueMode unique = pb::keep_all;
   // Unless it is null, only what it keeps is sorted, and its key replaces `key`.
