@@ -60,6 +60,8 @@ std::vector<pb::SampleSummary> weigh_by_disk_time(std::span<const pb::SampleSumm
   std::vector<pb::SampleSummary> results(summaries.begin(), summaries.end());
   for (pb::SampleSummary& summary : results) {
     summary.set_quantile_weight(summary.quantile_weight() * unsorted_weight / size_factor);
+    for (pb::SampleSummary& part : *summary.mutable_earlier_samples())
+      part.set_quantile_weight(part.quantile_weight() * unsorted_weight / size_factor);
     for (pb::SampleSummary& part : *summary.mutable_presorted_inputs())
       part.set_quantile_weight(part.quantile_weight() / size_factor);
   }

@@ -46,7 +46,7 @@ struct Quantiles {
   }
 };
 
-// Returns the quantiles of the summaries and of their presorted inputs. Throws like get_quantile_count().
+// Returns the quantiles of the summaries and of the summaries inside them. Throws like get_quantile_count().
 inline std::vector<Quantiles> list_quantiles(std::span<const pb::SampleSummary> summaries) {
   std::vector<Quantiles> lists;
   const auto add_list = [&](const pb::SampleSummary& summary) {
@@ -55,6 +55,7 @@ inline std::vector<Quantiles> list_quantiles(std::span<const pb::SampleSummary> 
   };
   for (const pb::SampleSummary& summary : summaries) {
     add_list(summary);
+    std::ranges::for_each(summary.earlier_samples(), add_list);
     std::ranges::for_each(summary.presorted_inputs(), add_list);
   }
   return lists;

@@ -55,8 +55,8 @@ bool Sample::has_many_ties() const {
 }
 
 pb::SampleSummary Sample::summarize(const KeyRangeMessages& ranges, std::uint64_t record_count,
-                                    std::size_t member_count, std::size_t max_quantile_count,
-                                    std::mt19937_64& random) const {
+                                    std::size_t member_count, std::size_t max_quantile_count, std::mt19937_64& random,
+                                    bool could_have_more_keys) const {
   const auto find_key = [&](std::string_view bound) {
     return std::ranges::lower_bound(sorted_indexes_, bound.substr(0, key_size_), {},
                                     [&](std::uint32_t index) { return get_key(index); });
@@ -80,7 +80,8 @@ pb::SampleSummary Sample::summarize(const KeyRangeMessages& ranges, std::uint64_
   summary.set_quantile_size(key_size_);
   summary.set_quantile_weight(key_weight * static_cast<double>(key_indexes.size()) /
                               static_cast<double>(quantile_count));
-  const double key_variance = estimate_block_variance(key_indexes, std::min(member_count, kMaxBinCount));
+  const double key_variance =
+      estimate_block_variance(key_indexes, std::min(member_count, kMaxBinCount), could_have_more_keys);
   // The factor (key_weight - 1) makes the variance zero if every record was sampled.
   summary.set_variance(key_variance * key_weight * (key_weight - 1) / static_cast<double>(member_count));
   return summary;
@@ -93,7 +94,8 @@ std::string_view Sample::get_key(std::uint32_t key_index) const {
 // Returns the variance that clustering adds to the key count per rank bin, summed over the bins. Differences between
 // neighbouring strata estimate it, so ordered input, which stratification samples well, scores lower than randomly
 // clustered input.
-double Sample::estimate_block_variance(std::span<const std::uint32_t> key_indexes, std::size_t bin_count) const {
+double Sample::estimate_block_variance(std::span<const std::uint32_t> key_indexes, std::size_t bin_count,
+                                       bool could_have_more_keys) const {
   std::vector<float> counts(block_count_ * bin_count);
   const std::size_t field_size = format_.get_sort_key_size() - record::kOrdinalSize;
   const auto get_fields = [&](std::size_t rank) { return get_key(key_indexes[rank]).substr(0, field_size); };
@@ -107,7 +109,8 @@ double Sample::estimate_block_variance(std::span<const std::uint32_t> key_indexe
     const double difference = counts[index] - counts[index - bin_count];
     sum += difference * difference;
   }
-  // Independent keys have this variance too, and more blocks would not bring more keys.
+  if (could_have_more_keys) return sum / 2;
+  // Independent keys have this variance too, and more blocks would not reduce it.
   const double independent_variance =
       static_cast<double>(key_indexes.size()) * (1 - 1 / static_cast<double>(bin_count));
   return std::max(0.0, sum / 2 - independent_variance);

@@ -37,14 +37,18 @@ class Sample {
 
   // Returns at most `max_quantile_count` quantiles of the keys in `ranges`, at a random phase, with their weight and
   // the variance. `record_count` is the size of the sampled input, and `member_count` the number of ranges to be made.
+  // If more blocks would bring more keys, the variance includes that of independent keys.
   pb::SampleSummary summarize(const KeyRangeMessages& ranges, std::uint64_t record_count, std::size_t member_count,
-                              std::size_t max_quantile_count, std::mt19937_64& random) const;
+                              std::size_t max_quantile_count, std::mt19937_64& random,
+                              bool could_have_more_keys = false) const;
 
   std::size_t get_key_size() const { return key_size_; }
+  std::size_t get_records_per_block() const { return records_per_block_; }
 
  private:
   std::string_view get_key(std::uint32_t key_index) const;
-  double estimate_block_variance(std::span<const std::uint32_t> key_indexes, std::size_t bin_count) const;
+  double estimate_block_variance(std::span<const std::uint32_t> key_indexes, std::size_t bin_count,
+                                 bool could_have_more_keys) const;
 
   const record::SortKeyFormat& format_;
   std::size_t key_size_;

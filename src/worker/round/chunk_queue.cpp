@@ -141,7 +141,12 @@ void ChunkQueue::add_presorted_files(const PresortedIndex& index, const pb::Roun
   for (std::size_t file_index = 0; file_index < input_.get_file_count(); ++file_index) {
     if (!input_.is_presorted(file_index)) continue;
     for (const Chunk& chunk : list_chunks(file_index)) {
-      add({.chunk = chunk, .step = index.find_step(chunk, update), .is_presorted = true});
+      const bool is_tallied = input_.is_tallied(chunk);
+      if (is_tallied && !index.may_have_key_in(chunk, update.ranges())) {
+        skipped_record_count_ += chunk.record_count;
+      } else {
+        add({.chunk = chunk, .step = index.find_step(chunk, update), .is_presorted = true, .is_tallied = is_tallied});
+      }
     }
   }
 }
@@ -172,7 +177,7 @@ void ChunkQueue::postpone_rebuild_sources() {
 void ChunkQueue::add_file(std::size_t file_index) {
   for (const Chunk& chunk : list_chunks(file_index)) {
     if (input_.is_share(file_index)) {
-      share_reads_.push_back({.chunk = chunk});
+      share_reads_.push_back({.chunk = chunk, .is_tallied = input_.is_tallied(chunk)});
     } else {
       add({.chunk = chunk});
     }

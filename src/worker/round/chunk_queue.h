@@ -25,11 +25,13 @@ struct ChunkRead {
   std::optional<std::uint32_t> crc;
   // A first read in any step, and the chunk's only one. None of its records lies below the cut of that step.
   bool is_presorted = false;
+  // An earlier round has tallied the chunk, so this one only sends its unfinished records.
+  bool is_tallied = false;
   // Of a read that has been taken. A fetch that repeats a read has the same ID.
   std::uint64_t id = 0;
   bool is_fetched = false;
 
-  bool is_first_read() const { return step == 0 || is_presorted; }
+  bool is_first_read() const { return (step == 0 || is_presorted) && !is_tallied; }
 };
 
 struct ChunkSizes {
@@ -63,8 +65,10 @@ class ChunkQueue {
   void add(const ChunkRead& read);
   // Removes and returns the parts of the queued first reads that lie in `chunk`. Their other parts stay.
   std::vector<ChunkRead> take_first_reads(const Chunk& chunk);
-  // Queues the presorted files that the member owns. `update` has the ranges.
+  // Queues the presorted files that the member owns. `update` has the ranges. Skips the tallied chunks that have no key
+  // in them.
   void add_presorted_files(const PresortedIndex& index, const pb::RoundUpdate& update);
+  std::uint64_t get_skipped_record_count() const { return skipped_record_count_; }
 
   // The chunks of shares need no disk, and are all in step 0. peek_share() returns null if there is none.
   const ChunkRead* peek_share() const { return share_reads_.empty() ? nullptr : &share_reads_.front(); }
@@ -91,6 +95,7 @@ class ChunkQueue {
   const std::size_t chunks_per_extent_;
   std::vector<DiskQueue> queues_;
   std::deque<ChunkRead> share_reads_;
+  std::uint64_t skipped_record_count_ = 0;
 };
 
 }  // namespace pipesort::worker

@@ -19,6 +19,7 @@ void validate_stripes(const pb::InputFile& file) {
 
 InputLayout::InputLayout(const pb::RoundSpec& spec) : spec_(spec) {
   if (spec.kind() == pb::distribution_round) slices_.emplace(spec.group().slices());
+  tallied_ordinals_.add_bounds(spec.tallied_ordinal_bounds());
   for (int index = 0; index < spec.input_files_size(); ++index) {
     const pb::InputFile& file = spec.input_files(index);
     validate_stripes(file);
@@ -54,12 +55,13 @@ Chunk InputLayout::make_chunk(std::size_t file_index, std::uint64_t first_record
 }
 
 std::vector<Chunk> InputLayout::select_parts(const Chunk& chunk) const {
-  if (!slices_) return {chunk};
   std::vector<Chunk> parts;
   const std::uint64_t first_ordinal = get_first_ordinal(chunk);
   for (std::uint64_t offset = 0, end = 0; offset < chunk.record_count; offset = end) {
-    end = std::min(chunk.record_count, slices_->get_extent_end(first_ordinal + offset) - first_ordinal);
-    if (std::ranges::binary_search(spec_.group().slice_indexes(), slices_->find_slice(first_ordinal + offset)))
+    const std::uint64_t ordinal = first_ordinal + offset;
+    const std::uint64_t bound = slices_ ? slices_->get_extent_end(ordinal) : tallied_ordinals_.find_next_bound(ordinal);
+    end = std::min(chunk.record_count, bound - first_ordinal);
+    if (!slices_ || std::ranges::binary_search(spec_.group().slice_indexes(), slices_->find_slice(ordinal)))
       parts.push_back({chunk.file_index, chunk.first_record + offset, end - offset});
   }
   return parts;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "proto/sort_round.pb.h"
+#include "sort/partition/ordinal_set.h"
 #include "sort/partition/slice_map.h"
 #include "storage/files/storage_context.h"
 
@@ -59,6 +60,8 @@ class InputLayout {
   Chunk make_chunk(std::size_t file_index, std::uint64_t first_record, std::uint64_t max_record_count) const;
   // Returns the parts of `chunk` that the round scans. In a distribution round, each lies in one slice.
   std::vector<Chunk> select_parts(const Chunk& chunk) const;
+  // Returns whether an earlier round has tallied a chunk that select_parts() has returned.
+  bool is_tallied(const Chunk& chunk) const { return tallied_ordinals_.contains(get_first_ordinal(chunk)); }
   // Of a chunk that select_parts() has returned. Requires a distribution round.
   std::uint32_t find_slice(const Chunk& chunk) const { return slices_.value().find_slice(get_first_ordinal(chunk)); }
   std::uint64_t get_first_ordinal(const Chunk& chunk) const;
@@ -69,6 +72,7 @@ class InputLayout {
   std::unordered_map<std::uint64_t, std::size_t> file_indexes_;
   // Present in a distribution round.
   std::optional<sort::SliceMap> slices_;
+  sort::OrdinalSet tallied_ordinals_;
   bool has_other_sources_ = true;
 };
 

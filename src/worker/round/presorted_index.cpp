@@ -60,14 +60,25 @@ void PresortedIndex::summarize(pb::SampleSummary& summary) const {
   }
 }
 
-std::uint32_t PresortedIndex::find_step(const Chunk& chunk, const pb::RoundUpdate& update) const {
-  if (update.reread().step_count() == 0) return 0;
+std::pair<std::string_view, std::string_view> PresortedIndex::find_key_bounds(const Chunk& chunk) const {
   const auto& sort_keys = probes_by_input_.at(input_.get_file(chunk.file_index).input_index()).sort_keys;
   const std::uint64_t first_ordinal = input_.get_first_ordinal(chunk);
-  const std::string& lowest_key = std::prev(sort_keys.upper_bound(first_ordinal))->second;
-  const std::string& highest_key = sort_keys.lower_bound(first_ordinal + chunk.record_count - 1)->second;
+  return {std::prev(sort_keys.upper_bound(first_ordinal))->second,
+          sort_keys.lower_bound(first_ordinal + chunk.record_count - 1)->second};
+}
+
+bool PresortedIndex::may_have_key_in(const Chunk& chunk, const sort::KeyRangeMessages& ranges) const {
+  const std::pair<std::string_view, std::string_view> keys = find_key_bounds(chunk);
+  return std::ranges::any_of(ranges, [&](const pb::KeyRange& range) {
+    return sort::is_below_upper_bound(keys.first, range) &&
+           keys.second >= std::string_view(range.lower()).substr(0, keys.second.size());
+  });
+}
+
+std::uint32_t PresortedIndex::find_step(const Chunk& chunk, const pb::RoundUpdate& update) const {
+  if (update.reread().step_count() == 0) return 0;
+  const auto [lowest_key, highest_key] = find_key_bounds(chunk);
   for (const pb::KeyRange& range : update.ranges()) {
-    // The whole key may continue with any bytes.
     const std::string_view upper = std::string_view(range.upper()).substr(0, highest_key.size());
     if (lowest_key < range.lower() || (!upper.empty() && highest_key >= upper)) continue;
     const auto& cuts = update.reread().ranges(static_cast<int>(range.member_index())).keys();

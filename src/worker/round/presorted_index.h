@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "sort/partition/key_range.h"
 #include "worker/round/input_layout.h"
 
 namespace pipesort::worker {
@@ -26,6 +27,7 @@ class PresortedIndex {
   void summarize(pb::SampleSummary& summary) const;
   // Returns the latest step in which all records of `chunk` may be sent. That is 0 unless they lie in one range.
   std::uint32_t find_step(const Chunk& chunk, const pb::RoundUpdate& update) const;
+  bool may_have_key_in(const Chunk& chunk, const sort::KeyRangeMessages& ranges) const;
 
  private:
   struct InputProbes {
@@ -35,6 +37,8 @@ class PresortedIndex {
     double record_interval = 0;
   };
 
+  // Returns the keys of the nearest probes around `chunk`. The whole keys may continue with any bytes.
+  std::pair<std::string_view, std::string_view> find_key_bounds(const Chunk& chunk) const;
   void choose_probes(std::uint32_t input_index, const std::map<std::uint64_t, Chunk>& stripes, std::size_t input_count);
 
   const InputLayout& input_;

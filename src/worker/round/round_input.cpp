@@ -17,9 +17,17 @@ RoundInput::RoundInput(storage::FileStore& store, const pb::RoundSpec& spec) : I
 }
 
 storage::PendingRead RoundInput::read(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const {
-  const auto entry = readers_.find(chunk.file_index);
-  const storage::ReplicaReader reader = entry != readers_.end() ? entry->second : create_reader(chunk.file_index);
-  return reader.read(chunk.first_record, chunk.record_count, std::move(buffer), mode);
+  return get_reader(chunk.file_index).read(chunk.first_record, chunk.record_count, std::move(buffer), mode);
+}
+
+storage::PendingRead RoundInput::read_bytes(std::size_t file_index, storage::StoredRange range, Buffer buffer,
+                                            storage::ReadMode mode) const {
+  return get_reader(file_index).read_bytes(range, std::move(buffer), mode);
+}
+
+storage::ReplicaReader RoundInput::get_reader(std::size_t file_index) const {
+  const auto entry = readers_.find(file_index);
+  return entry != readers_.end() ? entry->second : create_reader(file_index);
 }
 
 storage::ReplicaReader RoundInput::create_reader(std::size_t file_index) const {

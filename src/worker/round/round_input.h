@@ -14,8 +14,12 @@ class RoundInput : public InputLayout {
   RoundInput(storage::FileStore& store, const pb::RoundSpec& spec);
 
   storage::PendingRead read(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const;
+  // Reads `range` of a file's stored bytes.
+  storage::PendingRead read_bytes(std::size_t file_index, storage::StoredRange range, Buffer buffer,
+                                  storage::ReadMode mode) const;
 
  private:
+  storage::ReplicaReader get_reader(std::size_t file_index) const;
   storage::ReplicaReader create_reader(std::size_t file_index) const;
 
   storage::FileStore& store_;

@@ -13,9 +13,19 @@ struct SamplePiece {
   std::size_t key_index = 0;
 };
 
-// Reads `pieces` into buffers of `buffer_size` bytes, and passes each to `store_records`, one at a time and in any
-// order. Those of a slow disk or a bad replica are fetched. Throws like PendingRead::wait().
-void read_sample_pieces(Round& round, std::span<const SamplePiece> pieces, std::size_t buffer_size,
+// The bytes of each record that a sample reads. Unless that is the whole record, each piece has only one.
+struct KeyWindow {
+  // Leaves out the bytes around the key fields of a large record.
+  explicit KeyWindow(const record::SortKeyFormat& record_format);
+
+  std::size_t offset;
+  // Encodes a window as the round's format encodes the record. Its record size is that of the window.
+  record::SortKeyFormat format;
+};
+
+// Reads `pieces`, and passes the windows of each to `store_records`, one at a time and in any order.
+// Those of a slow disk or a bad replica are fetched. Throws like PendingRead::wait().
+void read_sample_pieces(Round& round, std::span<const SamplePiece> pieces, const KeyWindow& window,
                         storage::ReadMode mode, const std::stop_token& stop,
                         const std::function<void(const SamplePiece&, Bytes)>& store_records);
 

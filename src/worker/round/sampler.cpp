@@ -45,7 +45,10 @@ pb::DiskScan describe_disk_scan(const io::Disk& disk, double bytes) {
 class Sampler {
  public:
   Sampler(Round& round, std::span<const double> disk_read_bytes)
-      : round_(round), disk_read_bytes_(disk_read_bytes), member_count_(round.spec.members().size()) {
+      : round_(round),
+        disk_read_bytes_(disk_read_bytes),
+        member_count_(round.spec.members().size()),
+        window_(round.format) {
     for (std::size_t index = 0; index < round.input.get_file_count(); ++index) {
       if (round.input.get_file(index).record_count() == 0) continue;
       scan_record_count_ += round.input.get_file(index).record_count();
@@ -64,7 +67,7 @@ class Sampler {
       return summary;
     }
     // A single member needs no splitters, but it needs cuts.
-    if (record_count_ > 0 && (member_count_ > 1 || round_.spec.may_reread())) {
+    if (record_count_ > 0 && !round_.spec.skips_sample() && (member_count_ > 1 || round_.spec.may_reread())) {
       if (block_count == 0) {
         block_count = std::min(plan::kFirstStageBlockCount,
                                1 + record_count_ * round_.spec.record_size() / plan::kMinStratumBytes);
@@ -76,7 +79,7 @@ class Sampler {
       summary = summarize_blocks(std::min(block_count, record_count_), stop);
     }
     if (!presorted_index_) probe_presorted_files(stop);
-    presorted_index_->summarize(summary);
+    if (!round_.spec.skips_sample()) presorted_index_->summarize(summary);
     for (std::size_t index = 0; index < round_.context.disks->get_disk_count(); ++index)
       round_.state.wait(stop, [&](const RoundState& state) { return is_disk_measured(index, state); });
     *summary.mutable_capacity() = measure_capacity();
@@ -93,11 +96,11 @@ class Sampler {
     std::ranges::shuffle(pieces, random_);
     const std::size_t max_key_size = std::min(kClusterSplitterBytes / member_count_, kMaxProbeBytes / pieces.size());
     const std::size_t key_size = std::min(round_.format.get_sort_key_size(), std::max(kShortKeySize, max_key_size));
-    read_sample_pieces(round_, pieces, storage::get_read_capacity(round_.spec.record_size()),
-                       storage::ReadMode::kVerified, stop, [&](const SamplePiece& piece, Bytes record) {
+    read_sample_pieces(round_, pieces, window_, storage::ReadMode::kVerified, stop,
+                       [&](const SamplePiece& piece, Bytes record) {
                          std::string key(key_size, '\0');
-                         round_.format.encode(record.data(), round_.input.get_first_ordinal(piece.chunk), 0,
-                                              std::as_writable_bytes(std::span(key)));
+                         window_.format.encode(record.data(), round_.input.get_first_ordinal(piece.chunk), 0,
+                                               std::as_writable_bytes(std::span(key)));
                          index.set_sort_key(piece.chunk, std::move(key));
                        });
     round_.state.modify([&](RoundState& state) { state.machine.get_sender().set_presorted_index(index); });
@@ -115,29 +118,38 @@ class Sampler {
     // The quantiles' rounding adds a relative error of sqrt(member_count / 6) / quantile_count to a range.
     const auto useful_count = static_cast<std::size_t>(std::max(2048.0, 256 * std::sqrt(member_count_)));
     const std::size_t affordable_count = kClusterQuantileBytes / member_count_ / sample->get_key_size();
-    pb::SampleSummary summary = sample->summarize(round_.spec.unfinished_ranges(), record_count_, member_count_,
-                                                  std::min(useful_count, affordable_count), random_);
+    // Blocks of large records have few keys.
+    const bool could_have_more_keys = 4 * block_count * sample->get_records_per_block() <
+                                      3 * std::min(get_max_key_count(sample->get_key_size()), record_count_);
+    const std::size_t added_bytes =
+        window_.format.get_record_size() * (could_have_more_keys ? sample->get_records_per_block() : 1);
+    pb::SampleSummary summary =
+        sample->summarize(round_.spec.unfinished_ranges(), record_count_, member_count_,
+                          std::min(useful_count, affordable_count), random_, could_have_more_keys);
     const io::DiskSet& disks = *round_.context.disks;
     summary.set_seconds_per_block(round_.get_seek_seconds() / static_cast<double>(disks.get_disk_count()) +
-                                  static_cast<double>(storage::get_sample_read_capacity(round_.spec.record_size())) /
+                                  static_cast<double>(storage::get_sample_read_capacity(added_bytes)) /
                                       disks.get_bytes_per_second());
     return summary;
   }
 
+  std::size_t get_max_key_count(std::size_t key_size) const {
+    return std::min(plan::choose_sample_key_count(record_count_), round_.settings.get_sample_memory_bytes() / key_size);
+  }
+
   sort::Sample read_sample(std::uint64_t block_count, std::size_t key_size, const std::stop_token& stop) {
     const std::size_t record_size = round_.spec.record_size();
-    const std::size_t key_count =
-        std::min(plan::choose_sample_key_count(record_count_), round_.settings.get_sample_memory_bytes() / key_size);
+    const std::size_t key_count = get_max_key_count(key_size);
     block_count = std::min(block_count, key_count);
-    const std::uint64_t records_per_block = std::clamp<std::uint64_t>(plan::kMaxSampleBlockBytes / record_size, 1,
-                                                                      std::min(key_count, record_count_) / block_count);
+    const std::size_t max_block_size = window_.format.get_record_size() < record_size ? 0 : plan::kMaxSampleBlockBytes;
+    const std::uint64_t records_per_block =
+        std::clamp<std::uint64_t>(max_block_size / record_size, 1, std::min(key_count, record_count_) / block_count);
     const std::shared_ptr<MemoryArena>& arena = round_.context.storage.arena;
-    sort::Sample sample(round_.format, key_size, block_count, records_per_block,
+    sort::Sample sample(window_.format, key_size, block_count, records_per_block,
                         arena->allocate(block_count * records_per_block * key_size, stop));
 
-    read_sample_pieces(round_, choose_pieces(block_count, records_per_block),
-                       storage::get_sample_read_capacity(records_per_block * record_size), storage::ReadMode::kSample,
-                       stop, [&](const SamplePiece& piece, Bytes records) {
+    read_sample_pieces(round_, choose_pieces(block_count, records_per_block), window_, storage::ReadMode::kSample, stop,
+                       [&](const SamplePiece& piece, Bytes records) {
                          sample.store_records(piece.key_index, records, round_.input.get_first_ordinal(piece.chunk));
                        });
     sample.sort();
@@ -220,6 +232,7 @@ class Sampler {
   Round& round_;
   const std::span<const double> disk_read_bytes_;
   const std::size_t member_count_;
+  const KeyWindow window_;
   // The owned files that are not presorted, as one sequence of record_count_ records.
   std::map<std::uint64_t, std::size_t> file_indexes_by_first_record_;
   std::uint64_t record_count_ = 0;

@@ -180,6 +180,12 @@ void SendMachine::finish_read(ChunkRead read, const ChunkOutcome& outcome) {
     tally_ += outcome.tally;
     tallies_by_input_[input_.get_file(read.chunk.file_index).input_index()] += outcome.tally;
     coverage_ += record::get_ordinal_coverage(input_.get_first_ordinal(read.chunk), read.chunk.record_count);
+    if (input_.get_dataset(read.chunk.file_index).is_presorted()) {
+      presorted_ledger_.add_read(read.step, input_.get_file(read.chunk.file_index).input_index(),
+                                 input_.get_first_ordinal(read.chunk), outcome.tally);
+    }
+  } else if (read.is_tallied) {
+    pretallied_record_count_ += read.chunk.record_count;
   } else {
     reread_record_count_ += read.chunk.record_count;
   }
@@ -215,7 +221,7 @@ std::vector<double> SendMachine::list_first_read_bytes() const {
 }
 
 void SendMachine::fill_progress(pb::RoundProgress& progress) const {
-  progress.set_scanned_record_count(tally_.record_count);
+  progress.set_scanned_record_count(tally_.record_count + pretallied_record_count_ + queue_.get_skipped_record_count());
   progress.set_reread_record_count(late_record_count_);
   progress.set_pending_reread_record_count(queue_.get_second_read_bytes() / input_.get_spec().record_size());
   progress.set_pending_rebuild_record_count(queue_.count_share_records());
@@ -237,6 +243,7 @@ void SendMachine::fill_result(pb::RoundResult& result) const {
   for (const auto& [index, tally] : tallies_by_input_)
     (*result.mutable_input_scan_tallies())[index] = tally.to_message();
   result.set_scan_coverage(coverage_);
+  *result.mutable_presorted_scan() = presorted_ledger_.sum_steps(marker_);
   result.set_shared_read_bytes(shared_read_bytes_);
   result.set_fetched_bytes(fetched_bytes_);
   result.set_reread_bytes(reread_record_count_ * input_.get_spec().record_size());

@@ -5,6 +5,7 @@
 #include "exchange/marker.h"
 #include "record/tally.h"
 #include "sort/partition/reread_schedule.h"
+#include "worker/round/presorted_ledger.h"
 #include "worker/round/source_policy.h"
 
 namespace pipesort::worker {
@@ -136,6 +137,9 @@ class SendMachine {
   record::Tally tally_;
   std::map<std::uint32_t, record::Tally> tallies_by_input_;
   std::uint64_t coverage_ = 0;
+  PresortedLedger presorted_ledger_;
+  // Of the finished reads that an earlier round has tallied.
+  std::uint64_t pretallied_record_count_ = 0;
   std::uint64_t shared_read_bytes_ = 0;
   std::uint64_t fetched_bytes_ = 0;
   std::uint64_t reread_record_count_ = 0;

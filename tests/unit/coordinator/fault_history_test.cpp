@@ -76,7 +76,8 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
 
   // Fewer histories need not reach the rare paths.
   if (seed_count < kDefaultSeedCount) return;
-  for (const char* kind : {"range_truncated", "second_read_fetched", "presorted_read", "presorted_read_fetched"}) {
+  for (const char* kind : {"range_truncated", "second_read_fetched", "presorted_read", "presorted_read_fetched",
+                           "tallied_chunk_read", "sample_skipped"}) {
     EXPECT_TRUE(counters[kind] > 0 || GetParam() != pb::ExchangeRoute::deferred) << kind;
   }
   for (const char* kind : {"range_truncated", "buckets_lost", "buckets_discarded", "piece_incomplete",

@@ -34,6 +34,7 @@ double estimate_presorted_fraction(std::span<const pb::SampleSummary> summaries)
   double other_count = 0;
   for (const pb::SampleSummary& summary : summaries) {
     other_count += count_records(summary);
+    for (const pb::SampleSummary& part : summary.earlier_samples()) other_count += count_records(part);
     for (const pb::SampleSummary& part : summary.presorted_inputs()) presorted_count += count_records(part);
   }
   return presorted_count / std::max(1.0, presorted_count + other_count);
@@ -58,14 +59,20 @@ RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, c
     groups->select_ranges(summaries);
     return Outcome::kSelected;
   }
-  block_count_ = control_.partitions.empty() ? plan::choose_sample_block_count(summaries, shape_.record_size) : 0;
+  const bool may_extend = control_.partitions.empty() && !spec.skips_sample();
+  block_count_ = may_extend ? plan::choose_sample_block_count(summaries, shape_.record_size) : 0;
   if (block_count_ > 0) {
     ++stage_;
     return Outcome::kSampleExtended;
   }
 
-  const record::SortKeyFormat format(spec.record_size(), spec.key());
-  for (pb::SampleSummary& summary : summaries) place_quantiles_for_unique(format, spec.unique(), summary);
+  if (spec.skips_sample()) {
+    sample_.restore_quantiles(spec, summaries);
+  } else {
+    const record::SortKeyFormat format(spec.record_size(), spec.key());
+    for (pb::SampleSummary& summary : summaries) place_quantiles_for_unique(format, spec.unique(), summary);
+    sample_.store_quantiles(spec, summaries);
+  }
   for (const std::uint32_t index : plan_.scan_only_member_indexes()) summaries[index].set_is_scan_only(true);
   const std::vector<pb::KeyRange> ranges = choose_ranges(summaries, spec, workers, groups);
   if (control_.is_active()) {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "coordinator/health/cluster_view.h"
+#include "coordinator/sort/control/job_sample.h"
 #include "coordinator/sort/groups/grouped_round.h"
 #include "coordinator/sort/sort_admission.h"
 #include "proto/catalog.pb.h"
@@ -22,11 +23,12 @@ class RangeSelector {
   };
 
   // The arguments must outlive the object.
-  RangeSelector(const SortParameters& parameters, pb::SortProgress& progress)
+  RangeSelector(const SortParameters& parameters, pb::SortProgress& progress, JobSample& sample)
       : shape_(parameters.shape),
         control_(parameters.partition_control),
         progress_(progress),
-        plan_(*progress.mutable_round()) {}
+        plan_(*progress.mutable_round()),
+        sample_(sample) {}
 
   // Ignores a summary of an earlier stage.
   void add_summary(std::uint32_t member_index, const pb::SampleSummary& summary);
@@ -52,6 +54,7 @@ class RangeSelector {
   const PartitionControl& control_;
   const pb::SortProgress& progress_;
   pb::RoundPlan& plan_;
+  JobSample& sample_;
   std::map<std::uint32_t, pb::SampleSummary> summaries_;
   std::uint32_t stage_ = 0;
   std::uint32_t block_count_ = 0;

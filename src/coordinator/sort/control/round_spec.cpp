@@ -54,10 +54,11 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   spec.set_range_fraction(estimate_range_fraction(parameters, progress));
   spec.set_max_output_record_count(admission.max_output_record_count);
   spec.set_may_reread(admission.model.prediction.exchange_route() == pb::ExchangeRoute::deferred);
+  if (groups == nullptr) *spec.mutable_tallied_ordinal_bounds() = progress.presorted_scan().ordinal_bounds();
   for (const SortInput& input : parameters.inputs) {
     pb::InputDataset& dataset = *spec.add_inputs();
     dataset.set_dataset_id(input.manifest->header().dataset_id());
-    dataset.set_is_presorted(input.is_presorted && spec.may_reread());
+    dataset.set_is_presorted(input.is_presorted && (spec.may_reread() || !spec.tallied_ordinal_bounds().empty()));
     if (!input.manifest->parity_groups().empty())
       dataset.set_unit_record_count(input.manifest->header().parity_unit_record_count());
   }

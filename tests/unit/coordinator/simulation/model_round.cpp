@@ -58,7 +58,7 @@ void ModelRound::take_sample() {
   };
   std::set<std::uint64_t> sort_keys;
   for (std::size_t file_index = 0; file_index < member_.input.get_file_count(); ++file_index) {
-    if (member_.input.is_presorted(file_index)) continue;
+    if (member_.input.is_presorted(file_index) || spec.skips_sample()) continue;
     const pb::InputFile& file = member_.input.get_file(file_index);
     for (const auto& entry : read_or_fetch({file_index, 0, file.record_count()})) {
       const auto is_inside = [&](const pb::KeyRange& range) { return contains_key(range, entry.first); };
@@ -77,7 +77,8 @@ void ModelRound::take_sample() {
     const TaggedRecords records = read_or_fetch(probe);
     index.set_sort_key(probe, encode_sort_key(records.front().first));
   }
-  index.summarize(sample);
+  if (spec.skips_sample()) ++world.path_counts["sample_skipped"];
+  if (!spec.skips_sample()) index.summarize(sample);
   member_.machine.get_sender().set_presorted_index(std::move(index));
   sample.set_block_count(1);
   sample.set_seconds_per_block(0.01);

@@ -153,6 +153,7 @@ void ModelScanner::partition_chunk(const BufferedRead& chunk) {
     outcome.crc = static_cast<std::uint32_t>(outcome.tally.ordinal_hash);
   if (read.crc && *read.crc != outcome.crc) throw InvariantViolation("a second read has the CRC of other records");
   if (read.step > 0) ++member_.world.path_counts[read.is_presorted ? "presorted_read" : "second_read"];
+  if (read.is_tallied) ++member_.world.path_counts["tallied_chunk_read"];
   if (is_distribution) send_pieces(read, outcome.tally);
   sender_.finish_read(read, outcome);
 }
