@@ -87,3 +87,16 @@ def test_worker_is_lost_while_the_history_is_read(start_cluster, protection):
     status = cluster.run_json("wait", "merge")
     assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
     assert "sorted_input_merged" in status["counters"] and status["recovery_round_count"] >= 1
+
+
+def test_large_records_are_sampled_and_probed_by_their_keys_alone(cluster):
+    record_size, key = 100_000, ["70000:4:desc", "70010:6"]
+    data = make_records(400, record_size=record_size)
+    history, tonight = data[:200 * record_size], data[200 * record_size:]
+    cluster.put_bytes("history", history, "--record-size", record_size)
+    cluster.put_bytes("tonight", tonight, "--record-size", record_size)
+    cluster.run("sort", "history", "history", "--replace", *make_key_arguments(key))
+    status = cluster.run_json("sort", "history", "tonight", "output", *make_key_arguments(key), *MERGING)
+    assert "sorted_input_merged" in status["counters"]
+    assert cluster.get_bytes("output") == sort_records(data, record_size=record_size, key=key)
+    assert min(node["output_record_count"] for node in status["nodes"]) > 100

@@ -65,6 +65,15 @@ TEST_F(PresortedIndexTest, TruncatedKeyMayLieAboveALongerBound) {
   EXPECT_EQ(find_step(9800, 101), 0);
 }
 
+TEST_F(PresortedIndexTest, ChunkMayHaveAnyKeyBetweenItsProbes) {
+  sort::KeyRangeMessages ranges;
+  *ranges.Add() = sort::make_key_range("050005", "06000");
+  EXPECT_FALSE(index_.may_have_key_in({0, 4800, 101}, ranges));
+  EXPECT_TRUE(index_.may_have_key_in({0, 4800, 102}, ranges));
+  EXPECT_TRUE(index_.may_have_key_in({0, 5999, 100}, ranges));
+  EXPECT_FALSE(index_.may_have_key_in({0, 6000, 100}, ranges));
+}
+
 TEST_F(PresortedIndexTest, QuantilesWeighAllRecords) {
   pb::SampleSummary summary;
   index_.summarize(summary);
