@@ -10,12 +10,13 @@
 namespace pipesort::coordinator {
 
 RoundController::RoundController(ResumableJobContext& context, const SortParameters& parameters,
-                                 pb::SortProgress& progress, BreakdownRecorder& breakdown,
+                                 pb::SortProgress& progress, JobSample& sample, BreakdownRecorder& breakdown,
                                  const std::function<void()>& on_change)
     : context_(context),
       parameters_(parameters),
       progress_(progress),
       plan_(*progress.mutable_round()),
+      sample_(sample),
       members_(parameters, context.get_workers(), plan_),
       read_advisor_(parameters, context.get_workers(), plan_, members_),
       tasks_(context, parameters, progress, members_, read_advisor_,
@@ -24,7 +25,7 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
                handle_report(index, report);
                on_change();
              }),
-      range_selector_(parameters, progress),
+      range_selector_(parameters, progress, sample),
       fault_detector_(context, parameters, progress, members_),
       parity_(context, progress, members_, on_change) {}
 
@@ -37,6 +38,7 @@ void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, 
   plan_.set_max_output_record_count(admission.max_output_record_count);
   pb::RoundSpec spec = make_round_spec(context_, parameters_, progress_, admission, groups_.get());
   spec.mutable_unfinished_ranges()->Add(unfinished_ranges.begin(), unfinished_ranges.end());
+  spec.set_skips_sample(sample_.is_usable(spec));
   parity_.plan_parity(parameters_.shape, spec);
   read_advisor_.update_advice();
   tasks_.start(std::move(spec), groups_.get());
@@ -83,6 +85,7 @@ void RoundController::record_bypassed_replicas(std::uint32_t index, const pb::Ro
 
 // One overflow may come from a poor sample.
 void RoundController::check_range_overflow(std::uint32_t index) {
+  sample_.discard();
   if (!parameters_.partition_control.is_active()) return;
   if (progress_.first_overflow_round() == 0) progress_.set_first_overflow_round(progress_.round_count());
   if (progress_.first_overflow_round() == progress_.round_count()) return;

@@ -21,7 +21,7 @@ class RoundController {
  public:
   // `on_change` is called after a report, and may destroy the object. The references must outlive it.
   RoundController(ResumableJobContext& context, const SortParameters& parameters, pb::SortProgress& progress,
-                  BreakdownRecorder& breakdown, const std::function<void()>& on_change);
+                  JobSample& sample, BreakdownRecorder& breakdown, const std::function<void()>& on_change);
 
   // Starts a plan that has no ranges yet. `groups` is null for a direct round.
   void start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission,
@@ -60,6 +60,7 @@ class RoundController {
   const SortParameters& parameters_;
   pb::SortProgress& progress_;
   pb::RoundPlan& plan_;
+  JobSample& sample_;
   std::unique_ptr<GroupedRound> groups_;
   RoundMembers members_;
   ReadAdvisor read_advisor_;
