@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sort/partition/key_range.h"
+#include "sort/partition/ordinal_set.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -19,6 +20,19 @@ void add_statistics(const pb::RoundResult& result, pb::JobNodeStatus& node) {
     sum.set_output_wait_seconds(sum.output_wait_seconds() + time.output_wait_seconds());
     sum.set_memory_wait_seconds(sum.memory_wait_seconds() + time.memory_wait_seconds());
   }
+}
+
+// Returns `scan` as the result of a member that has scanned only those records.
+pb::RoundResult make_scan_result(const pb::PresortedScan& scan) {
+  pb::RoundResult result;
+  sort::OrdinalSet ordinals;
+  ordinals.add_bounds(scan.ordinal_bounds());
+  result.set_scan_coverage(ordinals.get_coverage());
+  *result.mutable_input_scan_tallies() = scan.input_tallies();
+  record::Tally total;
+  for (const auto& [input_index, tally] : scan.input_tallies()) total += record::Tally::from_message(tally);
+  *result.mutable_scan_tally() = total.to_message();
+  return result;
 }
 
 }  // namespace
@@ -42,7 +56,13 @@ void add_round_results(const RoundMembers& members, const SortParameters& parame
     const std::optional<pb::RoundResult>& result = members.get_result(index);
     if (result) results.push_back(&*result);
   }
+  std::vector<const pb::PresortedScan*> presorted_scans;
+  for (const pb::RoundResult* result : results) presorted_scans.push_back(&result->presorted_scan());
+  // The members of a direct round have not tallied these records again.
+  const pb::RoundResult earlier_scan = make_scan_result(progress.presorted_scan());
+  if (progress.round().kind() == pb::direct_round) results.push_back(&earlier_scan);
   update_input_tally(results, parameters, progress);
+  sort::add_presorted_scans(presorted_scans, *progress.mutable_presorted_scan());
   for (std::uint32_t index = 0; index < members.get_count(); ++index) {
     const std::optional<pb::RoundResult>& result = members.get_result(index);
     if (!result) continue;
