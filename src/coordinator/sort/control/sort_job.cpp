@@ -64,7 +64,7 @@ pb::Prediction SortJob::predict_time() const {
 }
 
 void SortJob::create_round() {
-  round_ = std::make_unique<RoundController>(context_, parameters_, progress_, breakdown_,
+  round_ = std::make_unique<RoundController>(context_, parameters_, progress_, sample_, breakdown_,
                                              [this] { handle_round_change(); });
 }
 

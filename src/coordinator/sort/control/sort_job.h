@@ -50,6 +50,7 @@ class SortJob final : public Job {
   pb::SortProgress progress_;
   bool is_admitted_;
   BucketHolders holders_{context_, parameters_, progress_};
+  JobSample sample_;
   bool has_ended_distribution_ = false;
   // At most one of these two runs.
   std::unique_ptr<RoundController> round_;
