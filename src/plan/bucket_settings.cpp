@@ -81,9 +81,12 @@ std::optional<pb::HolderSpec> fit_holder_settings(const pb::NodeHardware& hardwa
                max_segment_bytes / store.page_bytes));
   const std::size_t segment_bytes = store.segment_page_count * store.page_bytes;
 
+  const std::size_t frame_count =
+      store.segment_page_count *
+      divide_rounding_up(store.page_bytes, std::max(tagged_size, round_down(sort::kMaxSegmentFrameBytes, tagged_size)));
   const std::size_t index_bytes =
       (held_bytes / segment_bytes + 2 * step_count) *
-      (kHeapBytesPerSegment + sizeof(std::uint32_t) * (shape.target_count + store.segment_page_count));
+      (kHeapBytesPerSegment + sizeof(std::uint32_t) * shape.target_count + sizeof(sort::SegmentFrame) * frame_count);
   const std::size_t slot_bytes = store.lane_count * segment_bytes / tagged_size * sizeof(std::uint16_t);
   const std::size_t heap_bytes = round_up(
       index_bytes + slot_bytes + page_count * kHeapBytesPerPage + step_count * shape.target_count * kHeapBytesPerBucket,

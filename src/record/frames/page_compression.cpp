@@ -8,11 +8,14 @@
 namespace pipesort::record {
 namespace {
 
-// A compressed page is the frame, at most one byte of padding, the trailer, and this.
-struct PageFooter {
+// A compressed page is frames that each have this footer, the trailer, and one or two bytes of padding whose value is
+// their number.
+struct FrameFooter {
   std::uint32_t record_count = 0;
   std::uint32_t frame_size = 0;
 };
+
+constexpr std::size_t kMaxPaddingSize = 2;
 
 // A network counts as the limit from this part of its rate on. A full uplink reaches 83 to 90%.
 constexpr double kBusyNetworkFraction = 0.7;
@@ -32,40 +35,86 @@ Bytes get_page_records(const PageFormat& format, const Buffer& page) {
   return page.get_bytes().first(page.size() - format.trailer_size);
 }
 
+// Returns the footer at the end of `frames`. Its frame lies in them, and is smaller than its records by the footer.
+FrameFooter load_last_footer(const PageFormat& format, Bytes frames) {
+  FrameFooter footer;
+  if (frames.size() > sizeof footer) std::memcpy(&footer, frames.last(sizeof footer).data(), sizeof footer);
+  if (footer.frame_size + sizeof footer > std::min(frames.size(), footer.record_count * format.record_size)) {
+    throw CorruptionError("the frames of a page have size={}, and cannot end with frame_size={} and record_count={}",
+                          frames.size(), footer.frame_size, footer.record_count);
+  }
+  return footer;
+}
+
 }  // namespace
+
+CompressedPageBuilder::CompressedPageBuilder(const PageFormat& format, Buffer page)
+    : format_(format), page_(std::move(page)) {
+  page_.resize(0);
+}
+
+bool CompressedPageBuilder::can_carry_frame(const PageFormat& format, std::size_t capacity, Bytes frame,
+                                            std::size_t record_count) {
+  const std::size_t records_size = record_count * format.record_size;
+  return frame.size() + sizeof(FrameFooter) + kMaxPaddingSize < records_size &&
+         records_size + format.trailer_size <= capacity;
+}
+
+bool CompressedPageBuilder::try_add_frame(Bytes frame, std::size_t record_count) {
+  if (!can_carry_frame(format_, page_.capacity() - plain_size_, frame, record_count)) return false;
+  const FrameFooter footer{static_cast<std::uint32_t>(record_count), static_cast<std::uint32_t>(frame.size())};
+  std::memcpy(std::ranges::copy(frame, page_.data() + page_.size()).out, &footer, sizeof footer);
+  page_.resize(page_.size() + frame.size() + sizeof footer);
+  plain_size_ += record_count * format_.record_size;
+  return true;
+}
+
+Buffer CompressedPageBuilder::finish(Bytes trailer) {
+  std::byte* const trailer_end = std::ranges::copy(trailer, page_.data() + page_.size()).out;
+  const std::size_t size = page_.size() + trailer.size();
+  const std::size_t padding_size = is_plain_page_size(format_, size + 1) ? 2 : 1;
+  std::fill_n(trailer_end, padding_size, static_cast<std::byte>(padding_size));
+  page_.resize(size + padding_size);
+  return std::move(page_);
+}
 
 void compress_page(const PageFormat& format, FrameEncoding encoding, Buffer& page) {
   const Bytes records = get_page_records(format, page);
+  const Bytes trailer = page.get_bytes().last(format.trailer_size);
   const Bytes frame = FrameCodec::get_thread_instance().encode_frame(records, format.record_size, encoding);
-  std::size_t size = frame.size() + format.trailer_size + sizeof(PageFooter);
-  if (is_plain_page_size(format, size)) ++size;
-  if (size >= page.size()) return;
-  const PageFooter footer{static_cast<std::uint32_t>(records.size() / format.record_size),
-                          static_cast<std::uint32_t>(frame.size())};
-  std::byte* const footer_address = page.data() + size - sizeof footer;
-  std::memmove(footer_address - format.trailer_size, records.data() + records.size(), format.trailer_size);
-  std::memcpy(footer_address, &footer, sizeof footer);
-  std::ranges::copy(frame, page.data());
-  page.resize(size);
+  const std::size_t record_count = records.size() / format.record_size;
+  if (!CompressedPageBuilder::can_carry_frame(format, page.capacity(), frame, record_count)) return;
+  CompressedPageBuilder builder(format, std::move(page));
+  builder.try_add_frame(frame, record_count);
+  page = builder.finish(trailer);
 }
 
+// The last frame is decoded first, so that no records overwrite a frame that is still needed.
 void decompress_page(const PageFormat& format, Buffer& page) {
   if (is_plain_page_size(format, page.size())) return;
-  const std::size_t suffix_size = format.trailer_size + sizeof(PageFooter);
-  if (page.size() <= suffix_size) throw CorruptionError("a compressed page has only size={}", page.size());
-  PageFooter footer;
-  std::memcpy(&footer, page.data() + page.size() - sizeof footer, sizeof footer);
-  const std::size_t records_size = footer.record_count * format.record_size;
-  if (footer.frame_size > page.size() - suffix_size || footer.frame_size >= records_size ||
-      records_size + format.trailer_size > page.capacity()) {
-    throw CorruptionError("a page of size={} and capacity={} cannot have frame_size={} and record_count={}",
-                          page.size(), page.capacity(), footer.frame_size, footer.record_count);
+  const auto padding_size = page.size() == 0 ? 0 : std::to_integer<std::size_t>(page.get_bytes().back());
+  if (padding_size == 0 || padding_size > kMaxPaddingSize || page.size() <= format.trailer_size + padding_size)
+    throw CorruptionError("a compressed page of size={} has padding_size={}", page.size(), padding_size);
+  const Bytes frames = page.get_bytes().first(page.size() - format.trailer_size - padding_size);
+  std::size_t plain_size = 0;
+  for (Bytes rest = frames; !rest.empty();) {
+    const FrameFooter footer = load_last_footer(format, rest);
+    rest = rest.first(rest.size() - footer.frame_size - sizeof footer);
+    plain_size += footer.record_count * format.record_size;
+    if (plain_size + format.trailer_size > page.capacity())
+      throw CorruptionError("the frames of a page exceed its capacity={}", page.capacity());
   }
-  const Bytes records = FrameCodec::get_thread_instance().decode_frame(page.get_bytes().first(footer.frame_size),
-                                                                       format.record_size, footer.record_count);
-  std::memmove(page.data() + records_size, page.data() + page.size() - suffix_size, format.trailer_size);
-  std::ranges::copy(records, page.data());
-  page.resize(records_size + format.trailer_size);
+  std::memmove(page.data() + plain_size, frames.data() + frames.size(), format.trailer_size);
+  page.resize(plain_size + format.trailer_size);
+  for (Bytes rest = frames; !rest.empty();) {
+    const FrameFooter footer = load_last_footer(format, rest);
+    const Bytes frame = rest.last(footer.frame_size + sizeof footer).first(footer.frame_size);
+    rest = rest.first(rest.size() - footer.frame_size - sizeof footer);
+    const Bytes records =
+        FrameCodec::get_thread_instance().decode_frame(frame, format.record_size, footer.record_count);
+    plain_size -= records.size();
+    std::ranges::copy(records, page.data() + plain_size);
+  }
 }
 
 void PageCompressor::record_wait(double seconds) {
@@ -79,7 +128,8 @@ void PageCompressor::prepare_page(Buffer& page, Clock::time_point now) {
   now = std::max(now, update_time_);
   backlog_seconds_ = std::max(0.0, backlog_seconds_ - Seconds(now - std::exchange(update_time_, now)).count());
 
-  const bool is_candidate = backlog_seconds_ > kBusyBacklogSeconds && credit_seconds_ > 0;
+  const bool is_candidate =
+      backlog_seconds_ > kBusyBacklogSeconds && credit_seconds_ > 0 && is_plain_page_size(format_, page.size());
   // The last page for a member may be too small to judge the records by.
   const bool is_probe =
       is_candidate && 2 * page.size() > page.capacity() && candidate_count_++ % kFramesPerEncodingChoice == 0;

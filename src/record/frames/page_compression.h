@@ -18,6 +18,25 @@ struct PageFormat {
   std::size_t trailer_size = 0;
 };
 
+// Builds a compressed page from frames that exist already.
+class CompressedPageBuilder {
+ public:
+  CompressedPageBuilder(const PageFormat& format, Buffer page);
+
+  // Returns whether a page of `capacity` can carry this frame, which has to be compressed for that.
+  static bool can_carry_frame(const PageFormat& format, std::size_t capacity, Bytes frame, std::size_t record_count);
+
+  // Returns false if the page is too full. Requires can_carry_frame().
+  bool try_add_frame(Bytes frame, std::size_t record_count);
+  // Call it once, with at least one frame. `trailer` may lie in the page, after the plain size of its records.
+  Buffer finish(Bytes trailer = {});
+
+ private:
+  PageFormat format_;
+  Buffer page_;
+  std::size_t plain_size_ = 0;
+};
+
 // Replaces a plain page by a smaller one, or leaves it as it is.
 void compress_page(const PageFormat& format, FrameEncoding encoding, Buffer& page);
 
@@ -35,7 +54,7 @@ class PageCompressor {
   // A sender has waited this long for earlier pages to leave.
   void record_wait(double seconds);
 
-  // Call it for each page that will cross the network.
+  // Call it for each page that will cross the network, even if it is compressed already.
   void prepare_page(Buffer& page, Clock::time_point now = Clock::now());
 
  private:

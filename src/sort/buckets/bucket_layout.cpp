@@ -53,4 +53,14 @@ std::vector<std::vector<BucketLayout::Slots>> BucketLayout::find_slots(const Key
   return slots_by_step;
 }
 
+std::optional<std::uint32_t> BucketLayout::find_bucket_owner(std::uint32_t step, std::uint32_t slot,
+                                                             const KeyRangeMessages& ranges) const {
+  const pb::KeyRange& bucket = ranges_[static_cast<int>(bucket_indexes_[step][slot])];
+  const auto range = std::ranges::partition_point(
+      ranges, [&](const pb::KeyRange& candidate) { return !is_below_upper_bound(bucket.lower(), candidate); });
+  if (range == ranges.end() || bucket.lower() < range->lower()) return std::nullopt;
+  const bool contains_end = range->upper().empty() || (!bucket.upper().empty() && bucket.upper() <= range->upper());
+  return contains_end ? std::optional(range->member_index()) : std::nullopt;
+}
+
 }  // namespace pipesort::sort

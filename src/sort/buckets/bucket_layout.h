@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "record/sort_key.h"
@@ -31,6 +32,9 @@ class BucketLayout {
   const std::vector<std::uint32_t>& get_bucket_indexes(std::uint32_t step) const { return bucket_indexes_[step]; }
   // Returns for each step the ascending slots of the buckets that overlap `ranges`, which ascend.
   std::vector<std::vector<Slots>> find_slots(const KeyRangeMessages& ranges) const;
+  // Returns the member_index of the one of `ranges`, which ascend, that contains a whole bucket.
+  std::optional<std::uint32_t> find_bucket_owner(std::uint32_t step, std::uint32_t slot,
+                                                 const KeyRangeMessages& ranges) const;
 
  private:
   KeyRangeMessages make_slot_ranges();

@@ -10,6 +10,24 @@
 
 namespace pipesort::sort {
 
+std::size_t Segment::find_frame_index(std::uint32_t record_index) const {
+  return std::ranges::upper_bound(frames_, record_index, {}, &SegmentFrame::end_record) - frames_.begin();
+}
+
+std::optional<std::uint32_t> Segment::find_frame_slot(std::size_t frame_index) const {
+  const auto next_start = std::ranges::upper_bound(slot_starts_, get_first_record(frame_index));
+  if (*next_start < frames_[frame_index].end_record) return std::nullopt;
+  return next_start - slot_starts_.begin() - 1;
+}
+
+std::size_t Segment::get_frame_offset(std::size_t frame_index) const {
+  return frame_index < frames_.size() ? frames_[frame_index].offset : frames_.back().offset + frames_.back().size;
+}
+
+std::size_t Segment::get_read_bytes(std::size_t first_index, std::size_t end_index) const {
+  return round_up(get_frame_offset(end_index), kIoAlignment) - round_down(get_frame_offset(first_index), kIoAlignment);
+}
+
 BucketStore::BucketStore(const record::SortKeyFormat& format, io::DiskSet& disks, const BucketStoreSettings& settings)
     : format_(format),
       disks_(disks),
@@ -18,7 +36,8 @@ BucketStore::BucketStore(const record::SortKeyFormat& format, io::DiskSet& disks
       files_(disks.get_disk_count()),
       resident_steps_(settings.step_count) {
   if (settings.page_bytes % kIoAlignment != 0 || get_records_per_page() == 0 || settings.segment_page_count == 0 ||
-      settings.lane_count == 0 || settings.page_count < settings.get_min_page_count()) {
+      settings.lane_count == 0 || settings.page_count < settings.get_min_page_count() ||
+      settings.segment_page_count * settings.page_bytes > UINT32_MAX) {
     throw InvalidInputError("a bucket store with page_count={} and page_bytes={} cannot hold step_count={}",
                             settings.page_count, settings.page_bytes, settings.step_count);
   }
@@ -82,18 +101,32 @@ std::uint64_t BucketStore::get_free_bytes() const {
 
 std::uint64_t BucketStore::get_spilled_bytes() const {
   const MutexLock lock(mutex_);
-  return spilled_page_count_ * settings_.page_bytes;
+  return spilled_bytes_;
 }
 
 void BucketStore::expect_bytes(std::uint64_t bytes) {
-  const std::uint64_t spilled_bytes = subtract_saturating(bytes, get_free_bytes());
+  const std::size_t page_record_bytes = get_records_per_page() * format_.get_tagged_size();
   const MutexLock lock(mutex_);
-  declared_writes_ = disks_.declare_writes(spilled_bytes);
+  const std::size_t free_count = subtract_saturating(get_max_resident_page_count(), count_used_pages());
   // The last records stay in memory anyway, because they wait for their segments to fill.
-  const std::uint64_t open_bytes = settings_.step_count * settings_.segment_page_count / 2 * settings_.page_bytes;
-  spilled_fraction_ = static_cast<double>(spilled_bytes) /
-                      static_cast<double>(std::max(spilled_bytes, subtract_saturating(bytes, open_bytes)) + 1);
-  due_page_count_ = 0;
+  const std::size_t open_count = std::min(free_count, settings_.step_count * settings_.segment_page_count / 2);
+  spill_plan_ = {.expected_count = static_cast<double>(subtract_saturating(bytes / page_record_bytes, open_count)),
+                 .free_count = static_cast<double>(free_count - open_count)};
+  declare_writes();
+}
+
+bool BucketStore::expects_overflow() const {
+  const MutexLock lock(mutex_);
+  return spill_plan_.expected_count > spill_plan_.free_count;
+}
+
+void BucketStore::declare_writes() {
+  const double page_count = std::max(0.0, spill_plan_.estimate_overflow_count() - spill_plan_.spilled_count);
+  declared_writes_ = disks_.declare_writes(static_cast<std::uint64_t>(page_count) * settings_.page_bytes);
+}
+
+bool BucketStore::SpillPlan::is_spill_due() const {
+  return estimate_overflow_count() * stored_count / (estimate_stored_count() + 1) >= spilled_count + 1;
 }
 
 std::vector<Buffer> BucketStore::acquire_pages(std::size_t count, const std::stop_token& stop) {
@@ -111,16 +144,20 @@ std::vector<Buffer> BucketStore::acquire_pages(std::size_t count, const std::sto
 }
 
 std::shared_ptr<const Segment> BucketStore::add_segment(std::uint32_t step, std::vector<std::uint32_t> slot_starts,
-                                                        std::vector<Buffer> pages) {
+                                                        std::vector<SegmentFrame> frames, std::vector<Buffer> pages) {
   const std::size_t page_count = pages.size();
+  const std::size_t plain_page_count = divide_rounding_up(std::size_t{slot_starts.back()}, get_records_per_page());
   const auto segment = std::make_shared<Segment>();
+  segment->step_ = step;
+  segment->frames_ = std::move(frames);
   segment->slot_starts_ = std::move(slot_starts);
   segment->pages_ = std::make_shared<std::vector<Buffer>>(std::move(pages));
   const MutexLock lock(mutex_);
   resident_steps_[step].segments.emplace_back(segment, page_count);
   resident_steps_[step].page_count += page_count;
   resident_page_count_ += page_count;
-  due_page_count_ += spilled_fraction_ * static_cast<double>(page_count);
+  spill_plan_.plain_count += static_cast<double>(plain_page_count);
+  spill_plan_.stored_count += static_cast<double>(page_count);
   changed_.notify_all();
   return segment;
 }
@@ -129,7 +166,7 @@ bool BucketStore::is_spill_due() const {
   if (resident_page_count_ == 0 || writing_page_count_ >= settings_.queued_page_count) return false;
   const bool lacks_pages =
       waiter_count_ > 0 && pool_->get_free_count() + writing_page_count_ < settings_.segment_page_count;
-  return lacks_pages || due_page_count_ >= 1 || count_used_pages() > get_max_resident_page_count();
+  return lacks_pages || spill_plan_.is_spill_due() || count_used_pages() > get_max_resident_page_count();
 }
 
 std::shared_ptr<Segment> BucketStore::take_next_segment(const std::stop_token& stop) {
@@ -144,8 +181,8 @@ std::shared_ptr<Segment> BucketStore::take_next_segment(const std::stop_token& s
     std::shared_ptr<Segment> segment = weak_segment.lock();
     if (!segment) continue;
     writing_page_count_ += page_count;
-    due_page_count_ -= static_cast<double>(page_count);
-    declared_writes_.subtract(page_count * settings_.page_bytes);
+    spill_plan_.spilled_count += static_cast<double>(page_count);
+    declare_writes();
     return segment;
   }
 }
@@ -158,12 +195,15 @@ void BucketStore::write_segment(const std::shared_ptr<Segment>& segment, const s
                           .may_preallocate = true,
                           // A hung write would keep the whole pool from the worker's next store.
                           .stall_policy = io::StallPolicy::kFailAndRelease};
-  for (const Buffer& page : *segment->pages_) {
-    segment->page_crcs_.push_back(compute_crc32(page.get_bytes()));
-    request.spans.emplace_back(page.data(), settings_.page_bytes);
-  }
+  std::vector<std::byte> scratch;
+  for (SegmentFrame& frame : segment->frames_)
+    frame.crc = compute_crc32(gather_frame(*segment->pages_, settings_.page_bytes, frame, scratch));
+  const std::size_t size = segment->get_read_bytes(0, segment->frames_.size());
+  for (const Buffer& page : *segment->pages_)
+    request.spans.emplace_back(page.data(),
+                               std::min(settings_.page_bytes, size - request.spans.size() * settings_.page_bytes));
   const std::size_t page_count = request.spans.size();
-  const ScratchFiles::Location location = scratch_files_.append(page_count * settings_.page_bytes);
+  const ScratchFiles::Location location = scratch_files_.append(size);
   request.file = scratch_files_.get_file(location.disk_index);
   request.offset = location.offset;
   {
@@ -186,13 +226,13 @@ void BucketStore::finish_write(Segment& segment, std::size_t page_count, const s
   }
   const MutexLock lock(mutex_);
   writing_page_count_ -= page_count;
-  spilled_page_count_ += page_count;
+  spilled_bytes_ += segment.get_read_bytes(0, segment.frames_.size());
   changed_.notify_all();
 }
 
-SegmentRead BucketStore::prepare_read(std::shared_ptr<const Segment> segment, std::size_t first_page_index,
-                                      std::size_t page_count) const {
-  SegmentRead read{std::move(segment), first_page_index, page_count};
+SegmentRead BucketStore::prepare_read(std::shared_ptr<const Segment> segment, std::size_t first_frame_index,
+                                      std::size_t end_frame_index) const {
+  SegmentRead read{std::move(segment), first_frame_index, end_frame_index};
   const MutexLock lock(mutex_);
   read.pages = read.segment->pages_;
   read.disk_index = read.segment->location_.disk_index;
@@ -202,8 +242,9 @@ SegmentRead BucketStore::prepare_read(std::shared_ptr<const Segment> segment, st
 void BucketStore::submit_read(const SegmentRead& read, const std::shared_ptr<const Buffer>& buffer,
                               const std::stop_token& stop, io::DiskCallback callback) const {
   io::DiskRequest request{.direction = io::IoDirection::kRead,
-                          .offset = read.segment->location_.offset + read.first_page_index * settings_.page_bytes,
-                          .spans = {{buffer->data(), read.page_count * settings_.page_bytes}},
+                          .offset = read.segment->location_.offset +
+                                    round_down(read.segment->get_frame_offset(read.first_frame_index), kIoAlignment),
+                          .spans = {{buffer->data(), read.get_bytes()}},
                           .memory_owner = buffer,
                           // All merges of the group wait for it, whereas output can wait in its buffers.
                           .is_urgent = true,
@@ -215,25 +256,22 @@ void BucketStore::submit_read(const SegmentRead& read, const std::shared_ptr<con
   disks_.get_disk(read.disk_index).submit(std::move(request), std::move(callback));
 }
 
-void BucketStore::visit_pages(const SegmentRead& read, const Buffer* buffer,
-                              const std::function<void(Bytes)>& visit) const {
+void BucketStore::visit_frames(const SegmentRead& read, const Buffer* buffer,
+                               const std::function<void(const StoredFrame&)>& visit) const {
   const Segment& segment = *read.segment;
-  for (std::size_t offset = 0; offset < read.page_count; ++offset) {
-    const std::size_t index = read.first_page_index + offset;
-    if (read.pages) {
-      visit((*read.pages)[index].get_bytes());
-      continue;
-    }
-    const std::size_t record_count =
-        std::min(get_records_per_page(), segment.slot_starts_.back() - index * get_records_per_page());
-    const Bytes records(buffer->data() + offset * settings_.page_bytes, record_count * format_.get_tagged_size());
-    // After a short read the page has stale contents, which fail the checksum too.
-    if (compute_uncached_crc32(records) != segment.page_crcs_[index]) {
+  const std::size_t buffer_offset = round_down(segment.get_frame_offset(read.first_frame_index), kIoAlignment);
+  std::vector<std::byte> scratch;
+  for (std::size_t index = read.first_frame_index; index < read.end_frame_index; ++index) {
+    const SegmentFrame& frame = segment.frames_[index];
+    const Bytes bytes = read.pages ? gather_frame(*read.pages, settings_.page_bytes, frame, scratch)
+                                   : Bytes(buffer->data() + (frame.offset - buffer_offset), frame.size);
+    // After a short read the buffer has stale contents, which fail the checksum too.
+    if (!read.pages && compute_uncached_crc32(bytes) != frame.crc) {
       throw CorruptionError("the bucket file in {} fails its checksum at offset={}",
                             disks_.get_disk(read.disk_index).get_directory().string(),
-                            segment.location_.offset + index * settings_.page_bytes);
+                            segment.location_.offset + frame.offset);
     }
-    visit(records);
+    visit({bytes, frame.end_record - segment.get_first_record(index), segment.find_frame_slot(index)});
   }
 }
 

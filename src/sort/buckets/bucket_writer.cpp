@@ -61,13 +61,24 @@ void scatter_by_slot(const record::SortKeyFormat& format, const std::vector<Buff
   });
 }
 
+// Returns where the read from `first_index` on should end, at `end_index` at the latest. A disk continues without a
+// seek only from an aligned frame.
+std::size_t find_read_end(const Segment& segment, std::size_t first_index, std::size_t end_index,
+                          std::size_t max_bytes) {
+  std::size_t aligned_index = 0;
+  for (std::size_t index = first_index + 1; index < end_index; ++index) {
+    if (segment.get_frame_offset(index) % kIoAlignment == 0) aligned_index = index;
+    if (segment.get_read_bytes(first_index, index + 1) > max_bytes) return aligned_index > 0 ? aligned_index : index;
+  }
+  return end_index;
+}
+
 }  // namespace
 
 std::vector<SegmentRead> list_segment_reads(const BucketStore& store, const BucketLayout& layout,
                                             const BucketContents& contents, const KeyRangeMessages& ranges,
-                                            std::size_t max_page_count, std::size_t max_gap_page_count) {
+                                            std::size_t max_bytes, std::size_t max_gap_bytes) {
   const std::vector<std::vector<BucketLayout::Slots>> slots_by_step = layout.find_slots(ranges);
-  const std::size_t records_per_page = store.get_records_per_page();
   std::vector<SegmentRead> reads;
   for (std::size_t step = 0; step < slots_by_step.size(); ++step) {
     if (slots_by_step[step].empty()) continue;
@@ -75,18 +86,21 @@ std::vector<SegmentRead> list_segment_reads(const BucketStore& store, const Buck
       std::size_t first_index = 0;
       std::size_t end_index = 0;
       const auto add_reads = [&] {
-        for (; first_index < end_index; first_index += reads.back().page_count)
-          reads.push_back(store.prepare_read(segment, first_index, std::min(max_page_count, end_index - first_index)));
+        for (; first_index < end_index; first_index = reads.back().end_frame_index)
+          reads.push_back(
+              store.prepare_read(segment, first_index, find_read_end(*segment, first_index, end_index, max_bytes)));
       };
       for (const auto [first_slot, end_slot] : slots_by_step[step]) {
-        const std::size_t first_record = segment->get_slot_start(first_slot);
-        const std::size_t end_record = segment->get_slot_start(end_slot);
+        const std::uint32_t first_record = segment->get_slot_start(first_slot);
+        const std::uint32_t end_record = segment->get_slot_start(end_slot);
         if (first_record == end_record) continue;
-        if (end_index == 0 || first_record / records_per_page > end_index + max_gap_page_count) {
+        const std::size_t frame_index = segment->find_frame_index(first_record);
+        if (end_index == 0 ||
+            segment->get_frame_offset(frame_index) > segment->get_frame_offset(end_index) + max_gap_bytes) {
           add_reads();
-          first_index = first_record / records_per_page;
+          first_index = frame_index;
         }
-        end_index = divide_rounding_up(end_record, records_per_page);
+        end_index = segment->find_frame_index(end_record - 1) + 1;
       }
       add_reads();
     }
@@ -103,10 +117,12 @@ BucketWriter::BucketWriter(BucketStore& store, const BucketLayout& layout, std::
       throw CorruptionError("step={} has bucket_count={}, expected at most {}", step, count, UINT16_MAX);
     open_steps_[step].max_page_count = 1 + mix_bits(step) % store.get_settings().segment_page_count;
   }
+  const CompressionMode mode = store.expects_overflow() ? store.get_settings().compression : CompressionMode::kOff;
   while (lanes_.size() < store.get_settings().lane_count) {
+    packers_.emplace_back(store.get_format().get_tagged_size(), store.get_settings().page_bytes, mode);
     lanes_.emplace_back(
         layout.get_step_count(), [this] { return std::move(store_.acquire_pages(1, stop_).front()); },
-        std::bind_front(&BucketWriter::add_page, this));
+        std::bind_front(&BucketWriter::add_page, this, lanes_.size()));
   }
 }
 
@@ -117,17 +133,17 @@ void BucketWriter::add_records(std::size_t lane_index, Bytes tagged_records) {
     throw CorruptionError("record_count={} of a page are in no bucket of this group", record_count - added_count);
 }
 
-void BucketWriter::add_page(std::uint32_t step, Buffer page) {
+void BucketWriter::add_page(std::size_t lane_index, std::uint32_t step, Buffer page) {
   MutexLock lock(mutex_);
   OpenStep& open = open_steps_[step];
   open.pages.push_back(std::move(page));
   if (open.pages.size() < open.max_page_count) return;
   OpenStep full = std::exchange(open, {.max_page_count = store_.get_settings().segment_page_count});
   lock.unlock();
-  add_segment(step, std::move(full.pages));
+  add_segment(packers_[lane_index], step, std::move(full.pages));
 }
 
-void BucketWriter::add_segment(std::uint32_t step, std::vector<Buffer> open_pages) {
+void BucketWriter::add_segment(SegmentPacker& packer, std::uint32_t step, std::vector<Buffer> open_pages) {
   const std::vector<std::uint32_t>& bucket_indexes = layout_.get_bucket_indexes(step);
   const std::vector<std::uint16_t> slots = find_record_slots(layout_.get_slot_table(), open_pages);
   std::vector<std::uint32_t> slot_starts(bucket_indexes.size() + 1);
@@ -142,7 +158,10 @@ void BucketWriter::add_segment(std::uint32_t step, std::vector<Buffer> open_page
   }
   scatter_by_slot(store_.get_format(), open_pages, slots, slot_starts, pages);
   open_pages.clear();
-  std::shared_ptr<const Segment> segment = store_.add_segment(step, std::move(slot_starts), std::move(pages));
+  std::vector<SegmentFrame> frames =
+      packer.pack_pages(pages, store_.get_disk_bytes_per_second() / static_cast<double>(lanes_.size()));
+  std::shared_ptr<const Segment> segment =
+      store_.add_segment(step, std::move(slot_starts), std::move(frames), std::move(pages));
 
   const MutexLock lock(mutex_);
   for (std::uint32_t slot = 0; slot < bucket_indexes.size(); ++slot)
@@ -156,8 +175,10 @@ BucketContents BucketWriter::finish() {
   MutexLock lock(mutex_);
   std::vector<OpenStep> open_steps = std::move(open_steps_);
   lock.unlock();
+  // These segments stay in memory, and the whole round waits for them.
+  SegmentPacker packer(store_.get_format().get_tagged_size(), store_.get_settings().page_bytes, CompressionMode::kOff);
   for (std::uint32_t step = 0; step < open_steps.size(); ++step) {
-    if (!open_steps[step].pages.empty()) add_segment(step, std::move(open_steps[step].pages));
+    if (!open_steps[step].pages.empty()) add_segment(packer, step, std::move(open_steps[step].pages));
   }
   lock.lock();
   return std::move(contents_);

@@ -22,14 +22,15 @@ struct BucketContents {
   std::optional<SliceSet> dropped_slices;
 };
 
-// Returns reads of at most `max_page_count` pages that cover the records of `contents` in `ranges`, and cover no page
-// twice. They may cover other records too. Reads with gaps of up to `max_gap_page_count` pages are joined.
+// Returns reads of at most `max_bytes`, or of one frame, that cover the records of `contents` in `ranges`, and cover no
+// frame twice. They may cover other records too. Reads with gaps of up to `max_gap_bytes` are joined.
 std::vector<SegmentRead> list_segment_reads(const BucketStore& store, const BucketLayout& layout,
                                             const BucketContents& contents, const KeyRangeMessages& ranges,
-                                            std::size_t max_page_count, std::size_t max_gap_page_count);
+                                            std::size_t max_bytes, std::size_t max_gap_bytes);
 
 // Turns tagged records into segments. It first scatters them by step, which needs few open pages however many buckets
-// there are. When a step has a segment's worth, it orders those records by slot.
+// there are. When a step has a segment's worth, it orders those records by slot. It compresses them if the store
+// expects an overflow.
 class BucketWriter {
  public:
   // The store must have its memory. The references must outlive the writer. The functions that wait for memory throw
@@ -48,13 +49,15 @@ class BucketWriter {
     std::size_t max_page_count = 0;
   };
 
-  void add_page(std::uint32_t step, Buffer page);
-  void add_segment(std::uint32_t step, std::vector<Buffer> open_pages);
+  void add_page(std::size_t lane_index, std::uint32_t step, Buffer page);
+  void add_segment(SegmentPacker& packer, std::uint32_t step, std::vector<Buffer> open_pages);
 
   BucketStore& store_;
   const BucketLayout& layout_;
   const std::stop_token stop_;
   std::vector<Partitioner> lanes_;
+  // By lane.
+  std::vector<SegmentPacker> packers_;
 
   Mutex mutex_;
   std::vector<OpenStep> open_steps_ GUARDED_BY(mutex_);

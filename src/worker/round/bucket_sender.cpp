@@ -19,9 +19,9 @@ BucketSender::BucketSender(Round& round, exchange::Exchange& exchange, const std
     : round_(round),
       store_(round.holder->get_store()),
       buffers_(std::in_place, round.context.storage.arena, round.context.disks->get_disk_count(),
-               ChunkBuffers::Sizes{
-                   std::max(storage::get_read_capacity(round.settings.chunk_bytes), store_.get_settings().page_bytes),
-                   round.settings.chunk_buffers_per_disk},
+               ChunkBuffers::Sizes{std::max(storage::get_read_capacity(round.settings.chunk_bytes),
+                                            store_.get_settings().page_bytes + kIoAlignment),
+                                   round.settings.chunk_buffers_per_disk},
                stop),
       lanes_(round, exchange, stop),
       declared_reads_(round.context.disks->get_disk_count()),
@@ -37,14 +37,12 @@ BucketSender::~BucketSender() {
 }
 
 std::vector<BucketSender::PlannedRead> BucketSender::list_reads(const sort::KeyRangeMessages& ranges) const {
-  const std::size_t page_bytes = store_.get_settings().page_bytes;
   std::vector<PlannedRead> reads;
   for (const std::shared_ptr<const sort::BucketContents>& contents : round_.held_contents) {
-    for (sort::SegmentRead& pages : sort::list_segment_reads(
-             store_, *round_.holder->find_layout(), *contents, ranges,
-             std::max<std::size_t>(1, storage::get_read_capacity(round_.settings.chunk_bytes) / page_bytes),
-             round_.settings.seek_bytes / page_bytes)) {
-      reads.push_back({std::move(pages), contents.get()});
+    for (sort::SegmentRead& frames : sort::list_segment_reads(store_, *round_.holder->find_layout(), *contents, ranges,
+                                                              storage::get_read_capacity(round_.settings.chunk_bytes),
+                                                              round_.settings.seek_bytes)) {
+      reads.push_back({std::move(frames), contents.get()});
     }
   }
   return reads;
@@ -53,8 +51,7 @@ std::vector<BucketSender::PlannedRead> BucketSender::list_reads(const sort::KeyR
 std::vector<double> BucketSender::list_stored_bytes() const {
   std::vector<double> bytes(round_.context.disks->get_disk_count());
   for (const PlannedRead& read : list_reads(round_.spec.unfinished_ranges())) {
-    if (!read.pages.pages)
-      bytes[read.pages.disk_index] += static_cast<double>(read.pages.page_count * store_.get_settings().page_bytes);
+    if (!read.frames.pages) bytes[read.frames.disk_index] += static_cast<double>(read.frames.get_bytes());
   }
   return bytes;
 }
@@ -71,8 +68,8 @@ void BucketSender::plan_reads() {
     for (pb::KeyRange& range : step_ranges_.emplace_back(sort::get_step_ranges(group_ranges, update.reread(), step)))
       range.set_member_index(round_.get_exchange_index(range.member_index()));
     for (PlannedRead& read : list_reads(step_ranges_.back())) {
-      reads.push_back({step, read.pages.pages ? std::nullopt : std::optional(read.pages.disk_index),
-                       read.pages.page_count * store_.get_settings().page_bytes});
+      reads.push_back(
+          {step, read.frames.pages ? std::nullopt : std::optional(read.frames.disk_index), read.frames.get_bytes()});
       total_bytes += reads.back().bytes;
       reads_.push_back(std::move(read));
     }
@@ -112,8 +109,8 @@ void BucketSender::submit_reads(const std::stop_token& stop) {
   });
   for (const std::size_t index : indexes) {
     PlannedRead& read = reads_[index];
-    const auto buffer = read.buffer = std::make_shared<Buffer>(buffers_->acquire(read.pages.disk_index, stop));
-    store_.submit_read(read.pages, buffer, stop, [target = callback_target_, index](const io::DiskResult& result) {
+    const auto buffer = read.buffer = std::make_shared<Buffer>(buffers_->acquire(read.frames.disk_index, stop));
+    store_.submit_read(read.frames, buffer, stop, [target = callback_target_, index](const io::DiskResult& result) {
       const MutexLock lock(target->mutex);
       if (target->sender != nullptr) target->sender->end_disk_read(index, result.error);
     });
@@ -161,7 +158,7 @@ void BucketSender::send_reads(PartitionLane& lane, const std::stop_token& stop) 
     }
     if (std::exchange(table_step, step) != step) table.emplace(round_.format, step_ranges_[step]);
     try {
-      send_read(reads_[*index], table.value(), lane);
+      send_read(reads_[*index], step_ranges_[step], table.value(), lane, stop);
     } catch (const CorruptionError&) {
       return fail_holder(std::current_exception());
     }
@@ -173,13 +170,38 @@ void BucketSender::send_reads(PartitionLane& lane, const std::stop_token& stop) 
   }
 }
 
-void BucketSender::send_read(PlannedRead& read, const sort::RangeTable& table, PartitionLane& lane) {
+// A compressed frame whose records all go to one member is sent as it is.
+void BucketSender::send_read(PlannedRead& read, const sort::KeyRangeMessages& ranges, const sort::RangeTable& table,
+                             PartitionLane& lane, const std::stop_token& stop) {
   const std::shared_ptr<const Buffer> buffer = std::move(read.buffer);
   const std::optional<sort::SliceSet>& dropped_slices = read.contents->dropped_slices;
+  const sort::BucketLayout& layout = *round_.holder->find_layout();
+  const record::PageFormat format = round_.get_page_format();
+  std::optional<record::CompressedPageBuilder> page;
+  std::uint32_t page_owner = 0;
+  const auto send_page = [&] {
+    if (page) lanes_.send_page(page_owner, page->finish());
+    page.reset();
+  };
   const MutexLock lock(lane.mutex);
-  store_.visit_pages(read.pages, buffer.get(), [&](Bytes records) REQUIRES(lane.mutex) {
+  store_.visit_frames(read.frames, buffer.get(), [&](const sort::StoredFrame& frame) REQUIRES(lane.mutex) {
+    const bool is_sendable = frame.slot && !dropped_slices &&
+                             record::CompressedPageBuilder::can_carry_frame(format, round_.settings.page_bytes,
+                                                                            frame.bytes, frame.record_count);
+    const std::optional<std::uint32_t> owner =
+        is_sendable ? layout.find_bucket_owner(read.frames.segment->get_step(), *frame.slot, ranges) : std::nullopt;
+    if (page && owner == page_owner && page->try_add_frame(frame.bytes, frame.record_count)) return;
+    send_page();
+    if (owner) {
+      page_owner = *owner;
+      page.emplace(format, lanes_.acquire_page(stop)).try_add_frame(frame.bytes, frame.record_count);
+      return;
+    }
+    const Bytes records =
+        record::FrameCodec::get_thread_instance().decode_frame(frame.bytes, format.record_size, frame.record_count);
     lane.partitioner->add_tagged_records(table, records, dropped_slices ? &*dropped_slices : nullptr);
   });
+  send_page();
 }
 
 void BucketSender::fail_holder(std::exception_ptr error) {

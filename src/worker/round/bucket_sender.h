@@ -35,7 +35,7 @@ class BucketSender final : public RecordSender {
 
  private:
   struct PlannedRead {
-    sort::SegmentRead pages;
+    sort::SegmentRead frames;
     const sort::BucketContents* contents = nullptr;
     // Of a read from a disk, from its start until its records are in pages.
     std::shared_ptr<const Buffer> buffer;
@@ -53,7 +53,8 @@ class BucketSender final : public RecordSender {
   void submit_reads(const std::stop_token& stop);
   void end_disk_read(std::size_t index, const std::exception_ptr& error);
   void send_reads(PartitionLane& lane, const std::stop_token& stop);
-  void send_read(PlannedRead& read, const sort::RangeTable& table, PartitionLane& lane);
+  void send_read(PlannedRead& read, const sort::KeyRangeMessages& ranges, const sort::RangeTable& table,
+                 PartitionLane& lane, const std::stop_token& stop);
   void fail_holder(std::exception_ptr error);
 
   Round& round_;

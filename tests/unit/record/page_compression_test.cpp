@@ -66,10 +66,51 @@ TEST_F(PageCompressionTest, PagesOfEverySizeAreRestoredWithTheirTrailer) {
 TEST_F(PageCompressionTest, PageThatStatesMoreRecordsThanItsCapacityIsAnError) {
   Buffer page = make_page(kFormat, 160);
   compress_page(kFormat, FrameEncoding::kColumns, page);
-  page.data()[page.size() - 6] = std::byte{0xff};
+  const auto padding_size = std::to_integer<std::size_t>(page.get_bytes().back());
+  page.data()[page.size() - padding_size - kFormat.trailer_size - 6] = std::byte{0xff};
   EXPECT_THROW(decompress_page(kFormat, page), CorruptionError);
   page.resize(3);
   EXPECT_THROW(decompress_page(kFormat, page), CorruptionError);
+}
+
+TEST_F(PageCompressionTest, PageOfSeveralFramesIsRestoredInTheirOrder) {
+  constexpr PageFormat kFormatWithoutTrailer{100, 0};
+  const Buffer expected = make_page(kFormatWithoutTrailer, 160);
+  CompressedPageBuilder builder(kFormatWithoutTrailer, make_page(kFormatWithoutTrailer, 0));
+  const auto try_add_records = [&](std::size_t first_index, std::size_t count) {
+    const Bytes records = expected.get_bytes().subspan(first_index * 100, count * 100);
+    return builder.try_add_frame(FrameCodec::get_thread_instance().encode_frame(records, 100, FrameEncoding::kColumns),
+                                 count);
+  };
+  ASSERT_TRUE(try_add_records(0, 70));
+  ASSERT_TRUE(try_add_records(70, 20));
+  ASSERT_TRUE(try_add_records(90, 70));
+  EXPECT_FALSE(try_add_records(0, 70));
+  Buffer page = builder.finish();
+  EXPECT_LT(page.size(), expected.size() * 2 / 3);
+  decompress_page(kFormatWithoutTrailer, page);
+  EXPECT_TRUE(std::ranges::equal(page.get_bytes(), expected.get_bytes()));
+}
+
+TEST_F(PageCompressionTest, MutatedPageIsAnErrorOrStaysWithinItsCapacity) {
+  int error_count = 0;
+  for (std::uint64_t seed = 0; seed < 2000; ++seed) {
+    Buffer page = make_page(kFormat, 160);
+    compress_page(kFormat, seed % 2 == 0 ? FrameEncoding::kRows : FrameEncoding::kColumns, page);
+    const std::uint64_t bits = mix_bits(seed);
+    if (seed % 5 == 0) page.resize(1 + (bits >> 40) % page.size());
+    // Half of the changes are near the footer.
+    const std::size_t distance = (bits >> 8) % std::min(page.size(), seed % 4 < 2 ? 64 : page.size());
+    page.data()[page.size() - 1 - distance] = static_cast<std::byte>(bits);
+    try {
+      decompress_page(kFormat, page);
+      ASSERT_LE(page.size(), kPageCapacity) << seed;
+      ASSERT_EQ(page.size() % kFormat.record_size, kFormat.trailer_size) << seed;
+    } catch (const CorruptionError&) {
+      ++error_count;
+    }
+  }
+  EXPECT_GT(error_count, 400);
 }
 
 TEST_F(PageCompressionTest, PagesAreCompressedOnlyIfSendersWaitAndTheNetworkIsBusy) {

@@ -16,8 +16,9 @@
 namespace pipesort::sort {
 namespace {
 
-// Holds random records in a store with far less memory than they need.
-class BucketStoreTest : public testing::Test {
+// Holds records in a store with far less memory than they need. The parameter is the number of the four steps whose
+// records are compressible.
+class BucketStoreTest : public testing::TestWithParam<unsigned> {
  protected:
   static constexpr std::size_t kRecordSize = 50;
   static constexpr std::size_t kRecordCount = 60'000;
@@ -28,7 +29,8 @@ class BucketStoreTest : public testing::Test {
                                                  .page_count = 80,
                                                  .segment_page_count = 5,
                                                  .queued_page_count = 10,
-                                                 .lane_count = 2};
+                                                 .lane_count = 2,
+                                                 .compression = CompressionMode::kAlways};
 
   BucketStoreTest() {
     spiller_.spawn("spill",
@@ -41,6 +43,16 @@ class BucketStoreTest : public testing::Test {
   io::DiskOptions make_disk_options() const {
     io::write_disk_emulation(get_emulation_path(), {});
     return {directory_.get_path(), get_emulation_path()};
+  }
+
+  ByteVector make_records() {
+    ByteVector records = draw_records(random_, kRecordSize, kRecordCount, 300, 256);
+    for (std::size_t offset = 0; offset < records.size(); offset += kRecordSize) {
+      const bool is_compressible = std::to_integer<unsigned>(records[offset]) / 8 % kStepCount < GetParam();
+      for (std::size_t index = 1; index < kRecordSize; ++index)
+        records[offset + index] = static_cast<std::byte>(is_compressible && index > 20 ? 0 : random_());
+    }
+    return records;
   }
 
   static std::string make_bound(unsigned first_byte) {
@@ -84,9 +96,17 @@ class BucketStoreTest : public testing::Test {
           }
         });
     for (const SegmentRead& read :
-         list_segment_reads(*store_, layout_, contents, ranges, /*max_page_count=*/3, /*max_gap_page_count=*/1)) {
-      const std::shared_ptr<const Buffer> buffer = read.pages ? nullptr : read_pages(read);
-      store_->visit_pages(read, buffer.get(), [&](Bytes records) {
+         list_segment_reads(*store_, layout_, contents, ranges, /*max_bytes=*/20 * kKiB, /*max_gap_bytes=*/4 * kKiB)) {
+      const std::shared_ptr<const Buffer> buffer = read.pages ? nullptr : read_frames(read);
+      EXPECT_LE(read.get_bytes(), 20 * kKiB);
+      store_->visit_frames(read, buffer.get(), [&](const StoredFrame& frame) {
+        const Bytes records = record::FrameCodec::get_thread_instance().decode_frame(
+            frame.bytes, format_.get_tagged_size(), frame.record_count);
+        if (frame.slot && !contents.dropped_slices &&
+            layout_.find_bucket_owner(read.segment->get_step(), *frame.slot, ranges)) {
+          EXPECT_EQ(partitioner.add_tagged_records(table, records), frame.record_count);
+          return;
+        }
         partitioner.add_tagged_records(table, records, contents.dropped_slices ? &*contents.dropped_slices : nullptr);
       });
     }
@@ -95,12 +115,12 @@ class BucketStoreTest : public testing::Test {
     return ordinals;
   }
 
-  std::shared_ptr<const Buffer> read_pages(const SegmentRead& read) {
-    auto buffer = std::make_shared<const Buffer>(arena_->allocate(read.page_count * kSettings.page_bytes));
+  std::shared_ptr<const Buffer> read_frames(const SegmentRead& read) {
+    auto buffer = std::make_shared<const Buffer>(arena_->allocate(read.get_bytes()));
     const io::DiskFuture future;
     store_->submit_read(read, buffer, {}, future.make_callback());
     future.wait();
-    read_page_count_ += read.page_count;
+    read_bytes_ += read.get_bytes();
     return buffer;
   }
 
@@ -115,20 +135,23 @@ class BucketStoreTest : public testing::Test {
 
   Random random_{1};
   const record::SortKeyFormat format_{kRecordSize, {{.offset = 0, .length = 10}}};
-  const ByteVector records_ = draw_records(random_, kRecordSize, kRecordCount, 300, 256);
+  const ByteVector records_ = make_records();
   const ByteVector tagged_ = tag_records(Bytes(records_), kRecordSize);
   const BucketLayout layout_{format_, make_buckets(), kStepCount};
   TemporaryDirectory directory_;
   io::DiskSet disks_{{make_disk_options(), make_disk_options()}};
   const std::shared_ptr<MemoryArena> arena_ = std::make_shared<MemoryArena>(kMiB);
   const std::shared_ptr<BucketStore> store_ = std::make_shared<BucketStore>(format_, disks_, kSettings);
-  std::size_t read_page_count_ = 0;
+  std::size_t read_bytes_ = 0;
   ThreadGroup spiller_;
 };
 
-TEST_F(BucketStoreTest, AnyKeyRangeReturnsExactlyItsRecords) {
+TEST_P(BucketStoreTest, AnyKeyRangeReturnsExactlyItsRecords) {
   const BucketContents contents = write_records();
-  EXPECT_GT(store_->get_spilled_bytes(), tagged_.size() / 2);
+  EXPECT_GT(store_->get_spilled_bytes(), tagged_.size() / (GetParam() == 0 ? 2 : 6));
+  if (GetParam() == kStepCount) {
+    EXPECT_LT(store_->get_spilled_bytes(), tagged_.size() / 2);
+  }
   for (int trial = 0; trial < 20; ++trial) {
     const unsigned lower = draw_between(random_, 0, 255);
     const pb::KeyRange range = make_key_range(make_bound(lower), make_bound(draw_between(random_, lower + 1, 256)));
@@ -139,13 +162,13 @@ TEST_F(BucketStoreTest, AnyKeyRangeReturnsExactlyItsRecords) {
     EXPECT_EQ(contents.record_counts[index], list_expected_ordinals(buckets[index].range).size()) << index;
 }
 
-TEST_F(BucketStoreTest, RangeOfOneMemberReadsOnlyAPartOfEachSegment) {
+TEST_P(BucketStoreTest, RangeOfOneMemberReadsOnlyAPartOfEachSegment) {
   const BucketContents contents = write_records();
   read_ordinals(contents, make_key_range(make_bound(64), make_bound(96)));
-  EXPECT_LT(read_page_count_ * kSettings.page_bytes, tagged_.size() / 2);
+  EXPECT_LT(read_bytes_, tagged_.size() / 2);
 }
 
-TEST_F(BucketStoreTest, RecordsOfDroppedSlicesAreNotSent) {
+TEST_P(BucketStoreTest, RecordsOfDroppedSlicesAreNotSent) {
   BucketContents contents = write_records();
   pb::SliceLayout layout;
   layout.set_record_count(kRecordCount);
@@ -158,29 +181,43 @@ TEST_F(BucketStoreTest, RecordsOfDroppedSlicesAreNotSent) {
   EXPECT_EQ(read_ordinals(contents, {}), expected_ordinals);
 }
 
-TEST_F(BucketStoreTest, LaterRoundDisplacesTheSegmentsOfAnEarlierOne) {
+TEST_P(BucketStoreTest, LaterRoundDisplacesTheSegmentsOfAnEarlierOne) {
   const BucketContents first = write_records();
   const BucketContents second = write_records();
   EXPECT_EQ(read_ordinals(first, {}), list_expected_ordinals({}));
   EXPECT_EQ(read_ordinals(second, {}), list_expected_ordinals({}));
 }
 
-TEST_F(BucketStoreTest, ChangedPageFailsItsChecksum) {
+TEST_P(BucketStoreTest, ChangedFrameFailsItsChecksum) {
   const BucketContents contents = write_records();
   KeyRangeMessages all_keys;
   all_keys.Add();
   const std::vector<SegmentRead> reads = list_segment_reads(*store_, layout_, contents, all_keys, 1, 0);
   const auto read = std::ranges::find_if(reads, [](const SegmentRead& candidate) { return !candidate.pages; });
   ASSERT_NE(read, reads.end());
-  const std::shared_ptr<const Buffer> buffer = read_pages(*read);
+  const std::shared_ptr<const Buffer> buffer = read_frames(*read);
   buffer->data()[17] ^= std::byte{1};
-  EXPECT_THROW(store_->visit_pages(*read, buffer.get(), [](Bytes /*records*/) {}), CorruptionError);
+  EXPECT_THROW(store_->visit_frames(*read, buffer.get(), [](const StoredFrame& /*frame*/) {}), CorruptionError);
 }
 
-TEST_F(BucketStoreTest, FailedDisksFailTheWriterInsteadOfBlockingIt) {
+TEST_P(BucketStoreTest, FailedDisksFailTheWriterInsteadOfBlockingIt) {
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) disks_.get_disk(index).mark_failed("injected");
   EXPECT_THROW(write_records(), io::DiskFailedError);
 }
+
+TEST_P(BucketStoreTest, FrameHasAnOwnerOnlyIfOneRangeContainsItsBucket) {
+  KeyRangeMessages ranges;
+  *ranges.Add() = make_key_range(make_bound(8), make_bound(20), 3);
+  *ranges.Add() = make_key_range(make_bound(20), "", 5);
+  EXPECT_EQ(layout_.find_bucket_owner(/*step=*/0, /*slot=*/0, ranges), std::nullopt);
+  EXPECT_EQ(layout_.find_bucket_owner(/*step=*/1, /*slot=*/0, ranges), 3);
+  EXPECT_EQ(layout_.find_bucket_owner(/*step=*/2, /*slot=*/0, ranges), std::nullopt);
+  EXPECT_EQ(layout_.find_bucket_owner(/*step=*/3, /*slot=*/kRangeCount - 1, ranges), 5);
+  ranges.RemoveLast();
+  EXPECT_EQ(layout_.find_bucket_owner(/*step=*/3, /*slot=*/kRangeCount - 1, ranges), std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(CompressibleStepCounts, BucketStoreTest, testing::Values(0, 2, 4));
 
 }  // namespace
 }  // namespace pipesort::sort
