@@ -475,6 +475,7 @@ components:
         prediction: {$ref: "#/components/schemas/Prediction"}
         reserve_bytes: {type: integer, format: int64, minimum: 0, description: "What the job has of each worker's memory reserve. Zero if it has the main memory, or none."}
         lateness_seconds: {type: number, description: "How long after its deadline the job has ended, or is expected to end. Otherwise zero."}
+        compression_gain: {$ref: "#/components/schemas/CompressionGain"}
         remaining_is_lower_bound: {type: boolean, description: "remaining_seconds lacks a wait or a job of unknown duration."}
         record_size: {type: integer, minimum: 0, description: "Zero if unknown."}
         submitted_by: {type: string, description: "The client's name. Empty for an automatic repair, and for a job of release 0.3.0."}
@@ -603,6 +604,13 @@ components:
           type: array
           items: {$ref: "#/components/schemas/JobStatus"}
           description: "Without nodes, events, utilization, slowdowns and breakdown."
+    CompressionGain:
+      description: "What compressed input and output would have taken, as parts of what a sort with plain output has taken."
+      type: object
+      additionalProperties: false
+      properties:
+        size_fraction: {type: number, description: "Of the output, from a sample of it."}
+        time_fraction: {type: number, description: "By the cost model."}
     Prediction:
       type: object
       additionalProperties: false
@@ -617,6 +625,8 @@ components:
         reserved_bytes_per_node: {type: integer, format: int64, minimum: 0}
         is_rack_local: {type: boolean, description: "The uplinks would delay the sort, so its parity stays inside the racks."}
         exchange_route: {type: string, enum: [automatic, direct, deferred, grouped]}
+        needed_core_count: {type: integer, minimum: 0, description: "Only from the command `plan`."}
+        spare_bytes_per_node: {type: integer, format: int64, description: "Only from `plan --disk-capacity`."}
         exchange_reason: {type: string, description: "Why the planner has chosen exchange_route."}
         exchange_options:
           description: "The exchanges that fit in the workers' memory."

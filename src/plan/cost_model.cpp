@@ -29,6 +29,11 @@ constexpr double kMachineSecondsPerFault = 1e6;
 constexpr double kMinExpectedFaultCount = 0.01;
 // Both exchanges lose the most near the end of the merge.
 constexpr double kWorstLossProgress = 0.9;
+// An exchange meets a deadline if it would with a prediction that is too short by this factor.
+constexpr double kDeadlineMargin = 1.05;
+
+constexpr std::uint32_t kMaxNeededCoreCount = 64;
+constexpr double kNeededCoreTolerance = 1.05;
 
 struct RoundPrediction {
   WorkTime sample;
@@ -42,11 +47,12 @@ struct RoundPrediction {
 };
 
 void validate_factor(std::string_view name, double value) {
-  if (!(value >= 1 && value <= 1e6)) throw InvalidInputError("{}={} must be in [1, 1e6]", name, value);
+  if (!(value >= 1 && value <= kMaxCompressionRatio)) throw InvalidInputError("{}={} must be in [1, 1e6]", name, value);
 }
 
 void validate_scenario(const SortScenario& scenario, const SortShape& shape, std::size_t node_count) {
   validate_factor("compression_ratio", scenario.compression_ratio);
+  validate_factor("compression_ratio", shape.input_compression_ratio);
   validate_factor("slow_disk_factor", scenario.slow_disk_factor);
   validate_factor("network_oversubscription", scenario.network_oversubscription);
   const std::uint32_t replica_count = std::max(shape.input_replica_count, shape.output_replica_count);
@@ -261,6 +267,12 @@ std::optional<pb::ExchangeOption> predict_option(std::span<const pb::NodeHardwar
   }
 }
 
+// Returns 2 if the exchange meets the deadline even with a lost node, 1 if it does only without, and otherwise 0.
+int rank_by_deadline(const pb::ExchangeOption& option, double deadline_seconds) {
+  if (kDeadlineMargin * option.seconds() > deadline_seconds) return 0;
+  return kDeadlineMargin * option.seconds_with_loss() > deadline_seconds ? 1 : 2;
+}
+
 // Returns a prediction with only the route, its reason and the options. `direct_route` is the best without groups.
 pb::Prediction compare_with_groups(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
                                    const SortScenario& scenario, pb::ExchangeRoute direct_route) {
@@ -282,6 +294,8 @@ pb::Prediction compare_with_groups(std::span<const pb::NodeHardware> nodes, cons
   const auto get_expected_seconds = [&](const pb::ExchangeOption& option) {
     return option.seconds() + fault_count * std::max(0.0, option.seconds_with_loss() - option.seconds());
   };
+  const int direct_rank = rank_by_deadline(*direct, shape.deadline_seconds);
+  const int grouped_rank = rank_by_deadline(*grouped, shape.deadline_seconds);
   if (shape.exchange_route == pb::ExchangeRoute::two_hop) {
     choice.set_exchange_route(pb::ExchangeRoute::grouped);
     choice.set_exchange_reason("the sort asks for two hops");
@@ -292,6 +306,11 @@ pb::Prediction compare_with_groups(std::span<const pb::NodeHardware> nodes, cons
     choice.set_exchange_reason("a fault is unlikely in so short a sort");
   } else if (shape.presorted_fraction > 0) {
     choice.set_exchange_reason("sorted input is read only once");
+  } else if (direct_rank != grouped_rank) {
+    if (grouped_rank > direct_rank) choice.set_exchange_route(pb::ExchangeRoute::grouped);
+    choice.set_exchange_reason(fmt::format(
+        "only {} the deadline{}", grouped_rank > direct_rank ? "merge groups meet" : "the direct exchange meets",
+        std::min(direct_rank, grouped_rank) == 1 ? " if a machine is lost" : ""));
   } else {
     if (get_expected_seconds(*grouped) < get_expected_seconds(*direct))
       choice.set_exchange_route(pb::ExchangeRoute::grouped);
@@ -322,6 +341,23 @@ SortPlan plan_sort(std::span<const pb::NodeHardware> nodes, const SortShape& sha
   choice.clear_exchange_route();
   plan.prediction.MergeFrom(choice);
   return plan;
+}
+
+std::uint32_t count_needed_cores(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                                 const SortScenario& scenario) {
+  std::vector<pb::NodeHardware> changed_nodes(nodes.begin(), nodes.end());
+  const auto predict_seconds = [&](std::uint32_t thread_count) {
+    for (pb::NodeHardware& node : changed_nodes) node.set_thread_count(thread_count);
+    return predict_sort(changed_nodes, shape, scenario).seconds();
+  };
+  const double max_seconds = kNeededCoreTolerance * predict_seconds(kMaxNeededCoreCount);
+  std::uint32_t insufficient_count = 0;
+  std::uint32_t sufficient_count = kMaxNeededCoreCount;
+  while (sufficient_count - insufficient_count > 1) {
+    const std::uint32_t count = std::midpoint(insufficient_count, sufficient_count);
+    (predict_seconds(count) > max_seconds ? insufficient_count : sufficient_count) = count;
+  }
+  return sufficient_count;
 }
 
 const pb::PlanPhase& get_phase(const pb::Prediction& prediction, std::string_view name) {

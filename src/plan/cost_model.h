@@ -20,7 +20,7 @@ struct Uplink {
 
 // Conditions that a prediction assumes. The defaults are incompressible records and no fault.
 struct SortScenario {
-  // Raw size of the records divided by their compressed size. At least 1.
+  // Raw size of the records divided by their compressed size, if that is more than the input's ratio. At least 1.
   double compression_ratio = 1;
   // One disk of one node is this many times slower than measured. At least 1.
   double slow_disk_factor = 1;
@@ -62,6 +62,11 @@ inline pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, cons
                                    const SortScenario& scenario = {}) {
   return plan_sort(nodes, shape, scenario).prediction;
 }
+
+// Returns the fewest threads for each of `nodes` with which the sort takes at most 5% longer than with any number.
+// Throws like plan_sort().
+std::uint32_t count_needed_cores(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                                 const SortScenario& scenario);
 
 // Returns an empty phase if `prediction` has none of that name.
 const pb::PlanPhase& get_phase(const pb::Prediction& prediction, std::string_view name);

@@ -15,58 +15,61 @@ constexpr double kRoundChangeSecondsPerNode = 0.005;
 // Disks seek between buckets and the other files, and wait at the start and the end of a round.
 constexpr double kGroupDiskTimeFactor = 1.04;
 
-// Returns the mean bytes of tagged records that the holders keep in memory.
-double estimate_resident_bytes(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
-                               std::span<const std::uint32_t> group_sizes) {
+// The mean memory of the holders.
+struct HolderMemory {
+  // For the records that wait for their segments, which are never compressed.
+  double open_bytes = 0;
+  double total_bytes = 0;
+};
+
+HolderMemory estimate_holder_memory(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                                    std::span<const std::uint32_t> group_sizes) {
   const pb::NodeHardware& smallest = *std::ranges::min_element(nodes, {}, &pb::NodeHardware::memory_bytes);
   const GroupRoundShapes shapes =
       make_group_round_shapes(make_round_shape(nodes, shape, pb::ExchangeRoute::direct), group_sizes.size(),
                               std::ranges::max(group_sizes), smallest.memory_bytes());
   const std::uint32_t step_count = choose_bucket_step_count(nodes, shapes);
-  double bytes = 0;
+  HolderMemory memory;
   for (const pb::NodeHardware& node : nodes) {
     const pb::HolderSpec holder = choose_holder_settings(node, shapes, step_count);
-    bytes += static_cast<double>(holder.page_count() * holder.page_bytes());
+    const double page_bytes = static_cast<double>(holder.page_bytes()) / static_cast<double>(nodes.size());
+    memory.open_bytes += static_cast<double>(step_count * holder.segment_page_count()) / 2 * page_bytes;
+    memory.total_bytes += static_cast<double>(holder.page_count()) * page_bytes;
   }
-  return bytes / static_cast<double>(nodes.size());
+  return memory;
 }
 
 }  // namespace
 
 GroupPrediction predict_groups(std::span<const pb::NodeHardware> nodes, std::span<const NodeInput> inputs,
-                               const SortShape& shape, SortScenario scenario) {
+                               const SortShape& shape, const SortScenario& scenario) {
   std::vector<std::string> racks(nodes.size());
   std::ranges::transform(scenario.uplinks, racks.begin(), &Uplink::rack);
   const std::vector<std::uint32_t> group_sizes = count_group_members(assign_merge_groups(racks));
-  // Buckets are not compressed.
-  scenario.compression_ratio = 1;
   const std::vector<NodeModel> models = make_node_models(nodes, inputs, shape, scenario, pb::ExchangeRoute::direct);
   const double range_bytes = shape.get_bytes() * shape.sorted_fraction / static_cast<double>(nodes.size());
-  std::vector<pb::RoundCosts> costs;
-  costs.reserve(models.size());
-  for (const NodeModel& model : models) costs.push_back(model.get_costs(range_bytes));
+  const double tagged_bytes = range_bytes * (1 + static_cast<double>(record::kOrdinalSize) / shape.record_size);
+  const HolderMemory memory = estimate_holder_memory(nodes, shape, group_sizes);
+  const double ratio = tagged_bytes > memory.total_bytes ? models[models.size() / 2].get_compression_ratio() : 1;
+  const auto get_costs = [&](pb::RoundKind kind) {
+    std::vector<pb::RoundCosts> costs;
+    costs.reserve(models.size());
+    for (const NodeModel& model : models) costs.push_back(model.get_group_costs(range_bytes, kind, ratio > 1));
+    return find_limiting_costs(costs, /*ignored_fraction=*/0.5);
+  };
 
   GroupPrediction sort{.sample = models.front().predict_sample(),
                        .commit = models.front().predict_commit(),
-                       .costs = find_limiting_costs(costs, /*ignored_fraction=*/0.5),
+                       .costs = get_costs(pb::distribution_round),
                        .node_count = nodes.size(),
                        .group_size = std::ranges::min(group_sizes)};
-  const double tagged_factor = 1 + static_cast<double>(record::kOrdinalSize) / shape.record_size;
   sort.spilled_bytes_per_node =
-      std::max(0.0, tagged_factor * range_bytes - estimate_resident_bytes(nodes, shape, group_sizes));
-  const double spilled_fraction = sort.spilled_bytes_per_node / (tagged_factor * range_bytes);
-  // No thread merges the buckets before they are spilled, and they are read in extents, as the input is.
-  sort.costs.mutable_spill()->clear_merge_threads();
-  sort.costs.mutable_second_read()->clear_merge_threads();
+      std::max(0.0, (tagged_bytes - memory.open_bytes) / ratio + memory.open_bytes - memory.total_bytes);
+  const double spilled_fraction = sort.spilled_bytes_per_node * ratio / tagged_bytes;
   sort.distribution = predict_time(
       sort.costs, Work{.first_read = 1, .rebuild = 1, .exchange = 1, .spill = spilled_fraction}, kGroupDiskTimeFactor);
-  pb::RoundCosts merge_costs = sort.costs;
-  merge_costs.mutable_exchange()->clear_uplink();
-  merge_costs.mutable_exchange()->clear_slow_sender();
-  sort.merge = predict_time(
-      merge_costs,
-      Work{.second_read = spilled_fraction * tagged_factor * shape.sorted_fraction, .exchange = 1, .output = 1},
-      kGroupDiskTimeFactor);
+  sort.merge = predict_time(get_costs(pb::merge_round),
+                            Work{.second_read = spilled_fraction, .exchange = 1, .output = 1}, kGroupDiskTimeFactor);
   sort.merge.seconds += predict_round_change_seconds(nodes.size());
   return sort;
 }

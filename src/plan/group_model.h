@@ -24,7 +24,7 @@ struct GroupPrediction {
 
 // `inputs` has one element for each of `nodes`. Throws RefusedError if a node has too little memory to be a holder.
 GroupPrediction predict_groups(std::span<const pb::NodeHardware> nodes, std::span<const NodeInput> inputs,
-                               const SortShape& shape, SortScenario scenario);
+                               const SortShape& shape, const SortScenario& scenario);
 
 // Returns the time that the loss of a node at scenario.node_loss_progress adds.
 WorkTime predict_group_recovery(const GroupPrediction& sort, const SortShape& shape, const SortScenario& scenario);

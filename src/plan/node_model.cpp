@@ -12,6 +12,7 @@
 #include "plan/ranges/splitters.h"
 #include "plan/rebuild_load.h"
 #include "plan/reread_plan.h"
+#include "record/frames/page_compression.h"
 #include "record/sort_key.h"
 #include "sort/runs/compression_policy.h"
 #include "sort/runs/store_geometry.h"
@@ -33,10 +34,12 @@ constexpr double kDiskPerByte = 0.1;
 constexpr double kNetworkPerByte = 0.8;
 // Both ends, without AVX-512, which halves it.
 constexpr double kTlsPerByte = 0.6;
-constexpr double kCompressPerByte = 0.5;
-constexpr double kDecompressPerByte = 0.25;
+constexpr double kCompressPerByte = 1.5;
+constexpr double kDecompressPerByte = 0.6;
 // Threads share caches, memory bandwidth and often physical cores, so N of them do the work of N^exponent.
 constexpr double kParallelSpeedupExponent = 0.6;
+// A frame stays in the cache of one core.
+constexpr double kCodecSpeedupExponent = 0.9;
 
 // A pass that saturates the uplinks leaves them partly idle at its start, and while its last senders finish. See
 // journal/racks.md.
@@ -113,6 +116,7 @@ RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortS
                    .input_unit_bytes = shape.input_unit_bytes,
                    .has_rebuilt_input = shape.rebuilt_fraction > 0,
                    .has_input_replicas = shape.input_replica_count > 1,
+                   .compression_ratio = shape.input_compression_ratio,
                    .may_reread = route == pb::ExchangeRoute::deferred};
   round.page_bytes =
       choose_page_bytes(round, std::ranges::min_element(nodes, {}, &pb::NodeHardware::memory_bytes)->memory_bytes());
@@ -139,17 +143,20 @@ NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, c
                      : std::numeric_limits<double>::infinity()),
       thread_count_(std::max(1U, hardware.thread_count())),
       parallel_speedup_(std::pow(thread_count_, kParallelSpeedupExponent)),
+      record_ratio_(std::max(scenario.compression_ratio, shape.input_compression_ratio)),
+      tagged_ratio_(estimate_run_compression_ratio(shape, record_ratio_)),
       remote_fraction_(get_remote_fraction(round_shape.member_count)),
       uses_tls_(scenario.uses_tls || hardware.uses_tls()),
       has_duplex_disks_(has_duplex_disks(hardware)) {
   const double nominal_rate = get_nominal_rate(hardware);
-  const auto get_compression_ratio = [&](std::size_t compressing_thread_count) {
+  const auto choose_ratio = [&](std::size_t compressing_thread_count) {
     const double cost = kCompressPerByte * 1e-9 * nominal_rate / static_cast<double>(compressing_thread_count);
-    const double ratio = estimate_run_compression_ratio(shape, scenario.compression_ratio);
-    return cost <= sort::CompressionPolicy::kMaxRelativeCost && ratio >= sort::CompressionPolicy::kMinRatio ? ratio : 1;
+    return cost <= sort::CompressionPolicy::kMaxRelativeCost && tagged_ratio_ >= sort::CompressionPolicy::kMinRatio
+               ? tagged_ratio_
+               : 1;
   };
-  compression_ratio_ = get_compression_ratio(settings_.sort_thread_count);
-  spill_compression_ratio_ = get_compression_ratio(1);
+  compression_ratio_ = choose_ratio(settings_.sort_thread_count);
+  spill_compression_ratio_ = choose_ratio(sort::get_max_spill_thread_count(settings_.merge_thread_count));
 }
 
 pb::RoundCosts NodeModel::get_costs(double range_bytes) const {
@@ -158,9 +165,33 @@ pb::RoundCosts NodeModel::get_costs(double range_bytes) const {
   *costs.mutable_first_read() = get_first_read_use();
   *costs.mutable_rebuild() = get_rebuild_use();
   *costs.mutable_second_read() = get_second_read_use();
-  *costs.mutable_exchange() = get_exchange_use(range_bytes, compression_ratio_ > 1 && spill.run_count > 0);
+  *costs.mutable_exchange() = get_exchange_use(range_bytes, /*crosses_racks=*/true);
   *costs.mutable_spill() = get_spill_use(range_bytes);
   *costs.mutable_run_read() = get_run_read_use(range_bytes, spill);
+  *costs.mutable_output() = get_output_use(range_bytes);
+  costs.set_run_compression_ratio(spill_compression_ratio_);
+  if (compression_ratio_ > 1 && range_bytes > retained_bytes_) {
+    add_codec_seconds(range_bytes, 0, *costs.mutable_exchange());
+    add_codec_seconds(0, range_bytes, *costs.mutable_output());
+    pb::ResourceUse& output = *costs.mutable_output();
+    output.set_merge_threads(output.merge_threads() + get_cpu_seconds(range_bytes, kDecompressPerByte) /
+                                                          static_cast<double>(settings_.merge_thread_count));
+  }
+  return costs;
+}
+
+pb::RoundCosts NodeModel::get_group_costs(double range_bytes, pb::RoundKind kind, bool compresses_buckets) const {
+  const bool is_merge = kind == pb::merge_round;
+  const double bucket_bytes = range_bytes * get_tagged_factor() / (compresses_buckets ? compression_ratio_ : 1);
+  pb::RoundCosts costs;
+  *costs.mutable_first_read() = get_first_read_use();
+  *costs.mutable_rebuild() = get_rebuild_use();
+  *costs.mutable_exchange() = get_exchange_use(range_bytes, !is_merge, is_merge && compresses_buckets);
+  if (compresses_buckets && !is_merge) add_codec_seconds(range_bytes, 0, *costs.mutable_exchange());
+  add_writes(bucket_bytes, settings_.request_bytes, *costs.mutable_spill());
+  add_reads(bucket_bytes, get_extent_bytes(), *costs.mutable_second_read());
+  add_core_seconds(get_cpu_seconds(bucket_bytes, kScanPerByte, kScanPerRecord), *costs.mutable_second_read());
+  *costs.mutable_run_read() = costs.second_read();
   *costs.mutable_output() = get_output_use(range_bytes);
   return costs;
 }
@@ -228,8 +259,9 @@ WorkTime NodeModel::predict_commit() const {
 pb::ResourceUse NodeModel::get_first_read_use() const {
   pb::ResourceUse use;
   add_scan(use);
-  const double seek_factor = 1 + static_cast<double>(settings_.seek_bytes) / get_extent_bytes();
-  use.set_slowest_disk(conditions_.cluster_read_seconds * seek_factor);
+  const double seek_factor =
+      1 + static_cast<double>(settings_.seek_bytes) * shape_.input_compression_ratio / get_extent_bytes();
+  use.set_slowest_disk(conditions_.cluster_read_seconds * seek_factor / shape_.input_compression_ratio);
   // The faster disks spend the rest of that time on the input of the slower ones.
   if (shape_.has_protected_input()) use.set_disks(use.slowest_disk());
   return use;
@@ -239,7 +271,8 @@ pb::ResourceUse NodeModel::get_first_read_use() const {
 pb::ResourceUse NodeModel::get_rebuild_use() const {
   const RebuildLoad load = estimate_rebuild_load(shape_, shape_.rebuilt_fraction, round_shape_.member_count);
   if (load.max_reads == 0) return {};
-  const double stored_bytes = conditions_.input_bytes * (1 - shape_.rebuilt_fraction);
+  const double input_bytes = conditions_.input_bytes / shape_.input_compression_ratio;
+  const double stored_bytes = input_bytes * (1 - shape_.rebuilt_fraction);
   // There is one share for each disk, and its next piece waits for the slowest of k columns. With exponential response
   // times that takes 1 + 1/2 + ... + 1/k times the mean, which divides the k requests in flight.
   double harmonic_number = 0;
@@ -248,7 +281,7 @@ pb::ResourceUse NodeModel::get_rebuild_use() const {
   const double request_count = shape_.input_column_count / harmonic_number * load.max_reads / load.mean_reads;
   const double read_rate =
       request_count / (request_count + 1) * get_read_rate(static_cast<double>(settings_.rebuild.piece_bytes));
-  const double saved_bytes = conditions_.input_bytes - stored_bytes * (1 - load.shared_fraction);
+  const double saved_bytes = input_bytes - stored_bytes * (1 - load.shared_fraction);
   pb::ResourceUse use;
   use.set_disks(load.max_reads * stored_bytes / std::min(read_rate, link_rate_) -
                 saved_bytes / get_read_rate(get_extent_bytes()));
@@ -267,13 +300,22 @@ pb::ResourceUse NodeModel::get_second_read_use() const {
   return use;
 }
 
-pb::ResourceUse NodeModel::get_exchange_use(double range_bytes, bool is_compressed) const {
-  const double bytes = std::max(conditions_.input_bytes * shape_.sorted_fraction, range_bytes) * get_tagged_factor();
-  pb::ResourceUse use;
-  add_traffic(bytes * remote_fraction_, bytes, use);
-  add_core_seconds(get_cpu_seconds(range_bytes, kSortPerByte + (is_compressed ? kCompressPerByte : 0), kSortPerRecord),
-                   use);
-  return use;
+pb::ResourceUse NodeModel::get_exchange_use(double range_bytes, bool crosses_racks, bool is_precompressed) const {
+  const double record_bytes = std::max(conditions_.input_bytes * shape_.sorted_fraction, range_bytes);
+  const auto get_use = [&](double ratio) {
+    const double bytes = record_bytes * get_tagged_factor() / ratio;
+    pb::ResourceUse use;
+    add_traffic(bytes * remote_fraction_, crosses_racks ? bytes : 0, use);
+    add_core_seconds(get_cpu_seconds(range_bytes, kSortPerByte, kSortPerRecord), use);
+    if (ratio > 1) add_codec_seconds(is_precompressed ? 0 : record_bytes, range_bytes, use);
+    return use;
+  };
+  const pb::ResourceUse plain = get_use(1);
+  const pb::ResourceUse compressed = get_use(tagged_ratio_);
+  // Senders compress only in time that they would spend waiting for the network.
+  const bool does_compression_pay =
+      tagged_ratio_ >= record::kMinPageRatio && compressed.cores() < std::max(plain.link(), plain.uplink());
+  return is_precompressed || does_compression_pay ? compressed : plain;
 }
 
 pb::ResourceUse NodeModel::get_spill_use(double range_bytes) const {
@@ -283,8 +325,7 @@ pb::ResourceUse NodeModel::get_spill_use(double range_bytes) const {
   const std::size_t spill_thread_count = sort::get_max_spill_thread_count(settings_.merge_thread_count);
   use.set_merge_threads(merge_seconds / static_cast<double>(spill_thread_count));
   add_core_seconds(merge_seconds, use);
-  if (compression_ratio_ > 1)
-    add_core_seconds(get_cpu_seconds(range_bytes, kDecompressPerByte + kCompressPerByte), use);
+  add_codec_seconds(spill_compression_ratio_ > 1 ? range_bytes : 0, compression_ratio_ > 1 ? range_bytes : 0, use);
   return use;
 }
 
@@ -302,22 +343,26 @@ pb::ResourceUse NodeModel::get_run_read_use(double range_bytes, const SpillEstim
 
 pb::ResourceUse NodeModel::get_output_use(double range_bytes) const {
   pb::ResourceUse use;
-  add_writes(range_bytes * shape_.output_replica_count, settings_.request_bytes, use);
+  const double stored_bytes = range_bytes / (shape_.compresses_output ? record_ratio_ : 1);
+  // Each frame is decoded again for the proof. Incompressible records pass the codec at little cost.
+  if (stored_bytes < range_bytes) add_codec_seconds(range_bytes, range_bytes, use);
+  add_writes(stored_bytes * shape_.output_replica_count, settings_.request_bytes, use);
   if (shape_.has_output_parity) {
-    add_writes(range_bytes * shape_.output_parity_fraction, round_shape_.parity_unit_bytes, use);
+    add_writes(stored_bytes * shape_.output_parity_fraction, round_shape_.parity_unit_bytes, use);
   }
-  const double link_bytes = range_bytes * shape_.get_output_link_factor();
+  const double link_bytes = stored_bytes * shape_.get_output_link_factor();
   add_traffic(link_bytes, shape_.is_protection_inside_racks ? 0 : link_bytes, use);
   // The proof reads the output as the scan reads the input.
-  const double merge_seconds = get_cpu_seconds(
-      range_bytes, kMergePerByte + kScanPerByte + (compression_ratio_ > 1 ? kDecompressPerByte : 0), kMergePerRecord);
+  const double merge_seconds = get_cpu_seconds(range_bytes, kMergePerByte + kScanPerByte, kMergePerRecord);
   use.set_merge_threads(merge_seconds / static_cast<double>(settings_.merge_thread_count));
   add_core_seconds(merge_seconds, use);
   return use;
 }
 
 void NodeModel::add_scan(pb::ResourceUse& use) const {
-  add_reads(conditions_.input_bytes, get_extent_bytes(), use);
+  const double ratio = shape_.input_compression_ratio;
+  add_reads(conditions_.input_bytes / ratio, get_extent_bytes() / ratio, use);
+  if (ratio > 1) add_codec_seconds(0, conditions_.input_bytes, use);
   add_core_seconds(get_cpu_seconds(conditions_.input_bytes, kScanPerByte, kScanPerRecord), use);
 }
 
@@ -351,6 +396,12 @@ void NodeModel::add_traffic(double link_bytes, double spread_bytes, pb::Resource
 
 void NodeModel::add_core_seconds(double seconds, pb::ResourceUse& use) const {
   use.set_cores(use.cores() + seconds / parallel_speedup_);
+}
+
+void NodeModel::add_codec_seconds(double compressed_bytes, double decompressed_bytes, pb::ResourceUse& use) const {
+  const double seconds =
+      get_cpu_seconds(compressed_bytes, kCompressPerByte) + get_cpu_seconds(decompressed_bytes, kDecompressPerByte);
+  use.set_cores(use.cores() + seconds / std::pow(thread_count_, kCodecSpeedupExponent));
 }
 
 double NodeModel::get_read_rate(double request_bytes) const {

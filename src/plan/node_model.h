@@ -50,6 +50,10 @@ class NodeModel {
             const RoundShape& round_shape, const NodeConditions& conditions);
 
   pb::RoundCosts get_costs(double range_bytes) const;
+  // For a round of merge groups of `kind`. `spill` is the writing of all its buckets, and `second_read` their reading.
+  pb::RoundCosts get_group_costs(double range_bytes, pb::RoundKind kind, bool compresses_buckets) const;
+  // Of buckets, and of runs in memory, while they exceed the memory. 1 if the node would not compress them.
+  double get_compression_ratio() const { return compression_ratio_; }
   RangeComposition describe_range(double range_bytes) const;
   // `record_bytes` do not stay in memory.
   SpillEstimate estimate_spill(double record_bytes) const;
@@ -61,7 +65,8 @@ class NodeModel {
   pb::ResourceUse get_first_read_use() const;
   pb::ResourceUse get_rebuild_use() const;
   pb::ResourceUse get_second_read_use() const;
-  pb::ResourceUse get_exchange_use(double range_bytes, bool is_compressed) const;
+  // `is_precompressed` means that the sender has compressed pages at hand.
+  pb::ResourceUse get_exchange_use(double range_bytes, bool crosses_racks, bool is_precompressed = false) const;
   pb::ResourceUse get_spill_use(double range_bytes) const;
   pb::ResourceUse get_run_read_use(double range_bytes, const SpillEstimate& spill) const;
   pb::ResourceUse get_output_use(double range_bytes) const;
@@ -72,6 +77,8 @@ class NodeModel {
   // The node sends and receives `link_bytes`. `spread_bytes` are sent to random nodes, and so may leave its rack.
   void add_traffic(double link_bytes, double spread_bytes, pb::ResourceUse& use) const;
   void add_core_seconds(double seconds, pb::ResourceUse& use) const;
+  // Adds the time to compress and to decompress these bytes of records.
+  void add_codec_seconds(double compressed_bytes, double decompressed_bytes, pb::ResourceUse& use) const;
 
   bool has_presorted_input() const { return round_shape_.may_reread && shape_.presorted_fraction > 0; }
   double get_read_rate(double request_bytes) const;
@@ -90,9 +97,13 @@ class NodeModel {
   double link_rate_;
   double thread_count_;
   double parallel_speedup_;
+  // Of the records, and of records with their ordinals, wherever they are compressed.
+  double record_ratio_;
+  double tagged_ratio_;
   // The part of the records that crosses a link in the exchange.
   double remote_fraction_;
-  // Of runs in memory, which all sort threads compress, and of runs on disk, which one thread compresses. 1 if off.
+  // Of runs in memory, which all sort threads compress, and of runs on disk, which the spill threads compress. 1 if
+  // off.
   double compression_ratio_ = 1;
   double spill_compression_ratio_ = 1;
   bool uses_tls_;

@@ -8,6 +8,7 @@
 #include "io/disk/request_queue.h"
 #include "plan/memory_reserve.h"
 #include "plan/parity_settings.h"
+#include "record/frames/page_compression.h"
 #include "sort/buckets/piece_page.h"
 #include "sort/merge/run_store.h"
 #include "sort/runs/block.h"
@@ -58,9 +59,12 @@ constexpr std::size_t kDistributionPageSetBytes = 512 * kKiB;
 // Input bytes per second that one thread partitions or sorts, with slack for slow processors. A sort thread also
 // compresses, and takes the page faults of a worker's first sort.
 constexpr double kPartitionRate = 800e6;
+constexpr double kCompressingPartitionRate = 300e6;
 constexpr double kSortRate = 200e6;
 // Output bytes per second that one thread merges and checks, with the same slack.
 constexpr double kMergeRate = 700e6;
+// At higher ratios, more threads would only take memory.
+constexpr double kMaxThreadCompressionRatio = 4;
 
 struct DiskSummary {
   std::size_t count;
@@ -207,12 +211,16 @@ std::size_t choose_thread_count(double disk_rate, double thread_rate, std::size_
 }
 
 void choose_threads(const pb::NodeHardware& hardware, const DiskSummary& disks, std::size_t arena_bytes,
-                    PipelineSettings& settings) {
+                    const RoundShape& shape, PipelineSettings& settings) {
+  const double record_rate = disks.total_rate * std::min(shape.compression_ratio, kMaxThreadCompressionRatio);
+  // Frames are decoded by the partition threads, and those also compress the pages of the exchange.
+  const double partition_rate =
+      shape.compression_ratio >= record::kMinPageRatio ? kCompressingPartitionRate : kPartitionRate;
   // Each further thread takes memory from retained runs.
   const std::size_t max_thread_count = std::min<std::size_t>(hardware.thread_count(), arena_bytes / (64 * kMiB));
-  settings.partition_thread_count = choose_thread_count(disks.total_rate, kPartitionRate, max_thread_count / 2);
-  settings.sort_thread_count = choose_thread_count(disks.total_rate, kSortRate, max_thread_count);
-  settings.merge_thread_count = choose_thread_count(disks.total_rate, kMergeRate, max_thread_count / 2);
+  settings.partition_thread_count = choose_thread_count(record_rate, partition_rate, max_thread_count / 2);
+  settings.sort_thread_count = choose_thread_count(record_rate, kSortRate, max_thread_count);
+  settings.merge_thread_count = choose_thread_count(record_rate, kMergeRate, max_thread_count / 2);
   // Each partition thread holds a chunk, and the disks' own buffers suffice for two.
   settings.chunk_buffers_per_disk += subtract_saturating(settings.partition_thread_count, 2) / disks.count;
 }
@@ -341,7 +349,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   PipelineSettings settings;
   settings.request_bytes = choose_request_bytes(disks, shape.reserve_bytes > 0 ? arena_bytes / 2 : arena_bytes, shape);
   choose_chunks(disks.count, arena_bytes, shape, settings);
-  choose_threads(hardware, disks, arena_bytes, settings);
+  choose_threads(hardware, disks, arena_bytes, shape, settings);
   choose_pages(arena_bytes, shape, settings);
   settings.seek_bytes = static_cast<std::size_t>(disks.seek_bytes);
   settings.queued_write_count = std::max<std::size_t>(disks.count, 2) + 2;
@@ -363,8 +371,9 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   const std::size_t fetch_bytes = choose_fetch_buffers(shape, arena_bytes, settings);
   settings.early_chunk_buffers_per_disk =
       count_early_buffers(disks.count, stage_bytes - exchange_bytes, shape, settings);
-  // A sort runs in the reserve only if its records fit there uncompressed.
-  if (!shape.may_compress_runs || shape.reserve_bytes > 0) settings.run_compression = sort::CompressionMode::kOff;
+  // A sort runs in the reserve only if its records fit there uncompressed. So do the runs of a merge round's steps.
+  if (!shape.may_compress_runs || shape.reserve_bytes > 0 || shape.kind == pb::merge_round)
+    settings.run_compression = sort::CompressionMode::kOff;
   choose_heap_bytes(format, disks, shape, arena_bytes, settings);
   const std::size_t rebuild_bytes =
       choose_rebuild_settings(disks, shape, arena_bytes, stage_bytes - exchange_bytes, fetch_bytes, settings.rebuild);

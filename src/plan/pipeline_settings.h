@@ -43,6 +43,8 @@ struct RoundShape {
   // The round starts with input that has to be rebuilt.
   bool has_rebuilt_input = false;
   bool has_input_replicas = false;
+  // Of the stored input. The disks deliver that many times more records, which need more threads.
+  double compression_ratio = 1;
   // From choose_page_bytes().
   std::size_t page_bytes = 0;
   // The exchange may continue during the merge.

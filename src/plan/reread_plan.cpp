@@ -143,7 +143,7 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   }
   plan.set_output_disk_factor(shape.output_replica_count + shape.output_parity_fraction);
   plan.set_is_forced(shape.exchange_route == pb::ExchangeRoute::deferred);
-  *plan.mutable_costs() = costs;
+  *plan.mutable_costs() = compress_runs(costs, 1);
   add_slow_disks(summaries, *plan.mutable_costs()->mutable_first_read());
   plan.set_retained_fraction(std::ranges::min(limits, {}, &sort::RereadLimits::retained_fraction).retained_fraction *
                              (1 - estimate_clustering_margin(summaries, total_count)));
@@ -151,10 +151,16 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   for (; plan.step_fraction() <= kMaxCoarseStepFraction;
        plan.set_step_fraction(kCoarseningFactor * plan.step_fraction())) {
     plan.set_early_spill_fraction(choose_early_spill_fraction(plan, early_capacity_fraction));
-    const sort::RereadLimits round_limits{plan.step_fraction(), plan.retained_fraction() + plan.early_spill_fraction()};
+    const auto count_steps = [&](double ratio) {
+      const sort::RereadLimits round_limits{plan.step_fraction(),
+                                            ratio * (plan.retained_fraction() + plan.early_spill_fraction())};
+      return choose_fastest_schedule(compress_runs(plan.costs(), ratio), round_limits, plan.is_forced())
+          .get_step_count();
+    };
+    // The members choose their schedule by the ratio that they measure, within these steps.
     plan.set_step_count(plan.has_presorted_input()
                             ? count_merge_steps(plan.step_fraction())
-                            : choose_fastest_schedule(plan.costs(), round_limits, plan.is_forced()).get_step_count());
+                            : std::max(count_steps(1), count_steps(shape.input_compression_ratio)));
     if (plan.step_count() == 0) break;
     set_cuts(summaries, ranges, record_counts, plan);
     for (int index = 0; index < plan.ranges_size(); ++index) {

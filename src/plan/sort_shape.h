@@ -7,12 +7,17 @@
 
 namespace pipesort::plan {
 
+inline constexpr double kMaxCompressionRatio = 1e6;
+
 // What the planner needs to know about a sort job.
 struct SortShape {
   std::uint64_t record_count = 0;
   std::uint32_t record_size = 100;
   std::uint32_t input_replica_count = 1;
-  // Of the input's parity groups. Zero if it has none.
+  // The size of the input's records divided by their stored size. At least 1.
+  double input_compression_ratio = 1;
+  bool compresses_output = false;
+  // Of the input's parity groups. Not positive if it has none.
   std::uint32_t input_column_count = 0;
   std::uint64_t input_unit_bytes = 0;
   // The part of the input that has no usable replica, and is rebuilt from parity.
@@ -29,6 +34,8 @@ struct SortShape {
   pb::ExchangeRoute exchange_route = pb::ExchangeRoute::automatic;
   // If false, the planner does not choose merge groups.
   bool may_use_groups = true;
+  // The time that is left until the job's deadline. Zero if it has none, or has missed it.
+  double deadline_seconds = 0;
   // Faults come so often that direct rounds make no progress.
   bool has_stalled = false;
   // With merge groups, the part of the records that still needs space in buckets.

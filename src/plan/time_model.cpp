@@ -148,14 +148,19 @@ RoundCosts find_limiting_costs(std::span<const RoundCosts> members, double ignor
     for (const Resource& resource : kResources) (use.*resource.set_seconds)(find_limit(resource.get_seconds));
     use.set_disk_bytes(find_limit(&ResourceUse::disk_bytes));
   }
+  std::ranges::transform(members, values.begin(), &RoundCosts::run_compression_ratio);
+  std::ranges::nth_element(values, limit);
+  costs.set_run_compression_ratio(*limit);
   return costs;
 }
 
 RoundCosts compress_runs(RoundCosts costs, double compression_ratio) {
+  const double factor = std::max(1.0, costs.run_compression_ratio()) / compression_ratio;
+  costs.set_run_compression_ratio(compression_ratio);
   for (ResourceUse* use : {costs.mutable_spill(), costs.mutable_run_read()}) {
-    use->set_disks(use->disks() / compression_ratio);
-    use->set_duplex_writes(use->duplex_writes() / compression_ratio);
-    use->set_disk_bytes(use->disk_bytes() / compression_ratio);
+    use->set_disks(use->disks() * factor);
+    use->set_duplex_writes(use->duplex_writes() * factor);
+    use->set_disk_bytes(use->disk_bytes() * factor);
   }
   return costs;
 }

@@ -70,7 +70,7 @@ sort::RereadSchedule choose_fastest_schedule(const pb::RoundCosts& costs, sort::
 // empty. The `ignored_fraction` of the members with the highest values does not count.
 pb::RoundCosts find_limiting_costs(std::span<const pb::RoundCosts> members, double ignored_fraction);
 
-// Returns the costs if runs are smaller by `compression_ratio`.
+// Returns the costs if runs are compressed at `compression_ratio`, instead of at the ratio that `costs` assume.
 pb::RoundCosts compress_runs(pb::RoundCosts costs, double compression_ratio);
 
 // Returns the costs if the uplinks are `rate_factor` times as fast.

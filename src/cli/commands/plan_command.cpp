@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <optional>
 
 #include "cli/argument_parsers.h"
@@ -30,7 +31,10 @@ struct PlanArguments {
   std::optional<std::uint32_t> output_replica_count;
   bool has_input_parity = false;
   bool has_output_parity = false;
+  bool is_compressed = false;
   plan::SortScenario scenario;
+  std::optional<Seconds> deadline;
+  std::optional<std::uint64_t> disk_capacity_bytes;
   // Each hardware option overrides the profile or, without one, the live cluster.
   const plan::Profile* profile = nullptr;
   std::optional<std::uint32_t> node_count;
@@ -104,6 +108,11 @@ void describe_dataset(Context& context, PlanArguments& arguments) {
   arguments.shape.record_size = dataset->record_size();
   arguments.shape.input_replica_count = dataset->replica_count();
   arguments.has_input_parity = dataset->parity_count() > 0;
+  if (!dataset->is_compressed() || dataset->stored_bytes() == 0) return;
+  arguments.is_compressed = true;
+  const double ratio = static_cast<double>(dataset->record_count() * dataset->record_size()) /
+                       static_cast<double>(dataset->stored_bytes());
+  arguments.scenario.compression_ratio = std::clamp(ratio, 1.0, plan::kMaxCompressionRatio);
 }
 
 std::uint64_t select_record_count(const PlanArguments& arguments) {
@@ -127,10 +136,36 @@ void resolve_protection(const PlanArguments& arguments, std::size_t node_count, 
   }
 }
 
+// As in the admission of a sort, merge groups need room for their buckets.
+pb::Prediction predict_within_capacity(std::span<const pb::NodeHardware> nodes, plan::SortShape& shape,
+                                       const PlanArguments& arguments) {
+  pb::Prediction prediction = plan::predict_sort(nodes, shape, arguments.scenario);
+  if (!arguments.disk_capacity_bytes) return prediction;
+  const double input_factor =
+      shape.input_replica_count + (arguments.has_input_parity ? plan::estimate_parity_fraction(nodes.size()) : 0);
+  const double input_bytes =
+      input_factor * shape.get_bytes() / shape.input_compression_ratio / static_cast<double>(nodes.size());
+  const double spare_bytes =
+      std::min(0x1p62, static_cast<double>(*arguments.disk_capacity_bytes) *
+                           std::ranges::min_element(nodes, {}, &pb::NodeHardware::disks_size)->disks_size()) -
+      input_bytes - static_cast<double>(prediction.reserved_bytes_per_node());
+  if (spare_bytes < 0 && prediction.exchange_route() == pb::grouped && shape.exchange_route != pb::grouped) {
+    shape.may_use_groups = false;
+    prediction = predict_within_capacity(nodes, shape, arguments);
+    prediction.set_exchange_reason("the disks have no room for the buckets of merge groups");
+  } else {
+    prediction.set_spare_bytes_per_node(std::llround(spare_bytes));
+  }
+  return prediction;
+}
+
 void run_plan(Context& context, PlanArguments arguments) {
   if (!arguments.input.empty()) describe_dataset(context, arguments);
   plan::SortShape shape = arguments.shape;
   shape.record_count = select_record_count(arguments);
+  shape.compresses_output = arguments.is_compressed;
+  if (arguments.is_compressed) shape.input_compression_ratio = arguments.scenario.compression_ratio;
+  shape.deadline_seconds = arguments.deadline.value_or(Seconds(0)).count();
   if (shape.record_count > record::kMaxRecordCount) {
     throw InvalidInputError("record_count={} exceeds the limit of {}", shape.record_count, record::kMaxRecordCount);
   }
@@ -146,7 +181,8 @@ void run_plan(Context& context, PlanArguments arguments) {
   if (arguments.has_input_parity) plan::assume_input_parity(nodes, shape);
   shape.covered_loss_count = plan::count_survivable_losses(shape, locations);
   shape = plan::choose_rack_local_parity(nodes, locations, shape, arguments.scenario).value_or(shape);
-  pb::Prediction prediction = plan::predict_sort(nodes, shape, arguments.scenario);
+  pb::Prediction prediction = predict_within_capacity(nodes, shape, arguments);
+  prediction.set_needed_core_count(plan::count_needed_cores(nodes, shape, arguments.scenario));
   prediction.set_is_rack_local(shape.is_protection_inside_racks);
   context.print_result(prediction, format_prediction(prediction));
 }
@@ -172,6 +208,10 @@ void add_input_options(Command command, PlanArguments& arguments) {
   const Option replicas = command.add_option("--replicas", "R", "Of the output (default: as for sort)",
                                              arguments.output_replica_count, parse_replica_count);
   command.add_flag("--parity", "The output has one copy and parity", arguments.has_output_parity).exclude(replicas);
+  command.add_flag("--compress", "Input and output are stored compressed (default: if INPUT is)",
+                   arguments.is_compressed);
+  command.add_option("--deadline", "DURATION", "As for sort, where it affects the exchange", arguments.deadline,
+                     parse_duration);
   command.add_option("--exchange", "ROUTE", "auto, direct, deferred or grouped (default: auto)",
                      arguments.shape.exchange_route, parse_exchange_route);
 }
@@ -185,6 +225,8 @@ void add_hardware_options(Command command, PlanArguments& arguments) {
   command.add_option("--disks", "D", "Per node", arguments.disk_count, make_range_parser(1, io::kMaxDiskCount));
   command.add_option("--threads", "T", "Per node", arguments.thread_count, parse_thread_count);
   command.add_option("--disk-bandwidth", "RATE", "Per disk", arguments.disk_bytes_per_second, parse_rate);
+  command.add_option("--disk-capacity", "SIZE", "Per disk, for the input and the sort", arguments.disk_capacity_bytes,
+                     parse_size);
   command.add_option("--seek-time", "DURATION", "Per disk request", arguments.seek_time, parse_duration);
   command.add_option("--link-bandwidth", "RATE", "Per node", arguments.link_bytes_per_second, parse_rate);
   command.add_option("--racks", "R", "Divides the nodes evenly into racks", arguments.rack_count,

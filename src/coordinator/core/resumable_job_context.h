@@ -11,6 +11,7 @@ class ResumableJobContext : public virtual JobContext {
   virtual const Membership& get_membership() const = 0;
   // Since the job's submission.
   virtual double get_elapsed_seconds() const = 0;
+  virtual const pb::JobRequest& get_request() const = 0;
   // Sets WorkerInfo::slowness, which outlasts the job.
   virtual void mark_worker_slow(const std::string& worker, const pb::Slowness& slowness) = 0;
 

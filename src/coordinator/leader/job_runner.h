@@ -28,7 +28,7 @@ class JobRunner final : public ResumableJobContext, public ImportJobContext, pub
   ~JobRunner() override;
 
   const pb::JobRecord& get_record() const { return record_; }
-  const pb::JobRequest& get_request() const { return record_.status().request(); }
+  const pb::JobRequest& get_request() const override { return record_.status().request(); }
   const JobDescriptor& get_descriptor() const { return descriptor_; }
   // Empty if the job writes no dataset.
   const std::string& get_output_name() const { return descriptor_.names.output; }

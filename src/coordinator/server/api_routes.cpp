@@ -187,7 +187,7 @@ std::vector<Route> create_job_routes(LeaderState& state) {
              const auto job = parse_json<pb::JobRequest>(request.body);
              if (!job.has_sort()) throw InvalidInputError("only a sort can be planned: the request has no field sort");
              check_plan_permission(request.client, job);
-             return respond(state, &Coordinator::predict_sort, job.sort());
+             return respond(state, &Coordinator::predict_sort, job.sort(), job.deadline_seconds());
            }}};
 }
 

@@ -24,8 +24,6 @@ constexpr double kMaxBacklogSeconds = 0.5;
 // Senders thus keep waiting for a little of their time, so the network stays full even if the CPU is short.
 constexpr double kCreditPerWaitSecond = 16;
 constexpr double kMaxCreditSeconds = 1;
-// The ordinals and the shared key prefixes of random records compress a little, which is not worth the time.
-constexpr double kMinPageRatio = 1.15;
 
 bool is_plain_page_size(const PageFormat& format, std::size_t size) {
   return size >= format.trailer_size && (size - format.trailer_size) % format.record_size == 0;

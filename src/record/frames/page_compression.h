@@ -11,6 +11,9 @@
 // The pages of an exchange travel as frames while that saves time. journal/compressed-datasets.md has the reasons.
 namespace pipesort::record {
 
+// The ordinals and the shared key prefixes of random records compress a little, which is not worth the time.
+inline constexpr double kMinPageRatio = 1.15;
+
 // A plain page is whole records, and then a trailer. No compressed page has such a size.
 struct PageFormat {
   // At least 2.

@@ -14,7 +14,7 @@ class CompressionPolicy {
   static constexpr double kMinRatio = 1.1;
   // The limit on a thread's time to compress, divided by the time that the disks need for its share of the bytes. A
   // spilled record is compressed twice, and the rest of the pipeline needs the CPU too.
-  static constexpr double kMaxRelativeCost = 0.25;
+  static constexpr double kMaxRelativeCost = 0.4;
 
   explicit CompressionPolicy(CompressionMode mode) : mode_(mode) {}
 

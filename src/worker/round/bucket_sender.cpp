@@ -183,20 +183,23 @@ void BucketSender::send_read(PlannedRead& read, const sort::KeyRangeMessages& ra
     if (page) lanes_.send_page(page_owner, page->finish());
     page.reset();
   };
+  const auto send_frame = [&](const sort::StoredFrame& frame, std::uint32_t owner) {
+    if (page && owner == page_owner && page->try_add_frame(frame.bytes, frame.record_count)) return;
+    send_page();
+    page_owner = owner;
+    page.emplace(format, lanes_.acquire_page(stop)).try_add_frame(frame.bytes, frame.record_count);
+  };
+  const auto find_owner = [&](std::uint32_t slot) {
+    return layout.find_bucket_owner(read.frames.segment->get_step(), slot, ranges);
+  };
   const MutexLock lock(lane.mutex);
   store_.visit_frames(read.frames, buffer.get(), [&](const sort::StoredFrame& frame) REQUIRES(lane.mutex) {
     const bool is_sendable = frame.slot && !dropped_slices &&
                              record::CompressedPageBuilder::can_carry_frame(format, round_.settings.page_bytes,
                                                                             frame.bytes, frame.record_count);
-    const std::optional<std::uint32_t> owner =
-        is_sendable ? layout.find_bucket_owner(read.frames.segment->get_step(), *frame.slot, ranges) : std::nullopt;
-    if (page && owner == page_owner && page->try_add_frame(frame.bytes, frame.record_count)) return;
+    if (const std::optional<std::uint32_t> owner = is_sendable ? find_owner(*frame.slot) : std::nullopt)
+      return send_frame(frame, *owner);
     send_page();
-    if (owner) {
-      page_owner = *owner;
-      page.emplace(format, lanes_.acquire_page(stop)).try_add_frame(frame.bytes, frame.record_count);
-      return;
-    }
     const Bytes records =
         record::FrameCodec::get_thread_instance().decode_frame(frame.bytes, format.record_size, frame.record_count);
     lane.partitioner->add_tagged_records(table, records, dropped_slices ? &*dropped_slices : nullptr);

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "io/disk/declared_bytes.h"
+#include "record/frames/compression_probe.h"
 #include "sort/merge/output_sink.h"
 #include "storage/partition/key_index_writer.h"
 #include "storage/partition/striped_partition_writer.h"
@@ -29,6 +30,8 @@ class PartitionSink final : public sort::OutputSink {
 
   // Syncs all files, and returns one partition for each end_range() call.
   std::vector<pb::Partition> finish(const std::stop_token& stop);
+  // Returns RoundResult::compressed_fraction.
+  float get_compressed_fraction() const { return static_cast<float>(probe_.get_compressed_fraction()); }
 
  private:
   void follow_updates(const std::stop_token& stop);
@@ -40,6 +43,7 @@ class PartitionSink final : public sort::OutputSink {
   const Buffer withheld_memory_;
   storage::StripedPartitionWriter writer_;
   storage::KeyIndexWriter index_writer_;
+  record::CompressionProbe probe_;
   // By range. The last entry is that of the open one.
   std::vector<int> stripe_counts_{0};
   ThreadGroup updater_;

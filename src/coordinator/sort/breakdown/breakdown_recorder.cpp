@@ -51,7 +51,7 @@ StoredFractions estimate_stored_fractions(const SortParameters& parameters) {
   for (const SortInput& input : parameters.inputs)
     stored_bytes += static_cast<double>(storage::sum_stored_sizes(*input.manifest));
   const double fraction = stored_bytes / std::max(1.0, parameters.shape.get_bytes());
-  return {.input = fraction, .output = parameters.compresses_output ? fraction : 1};
+  return {.input = fraction, .output = parameters.shape.compresses_output ? fraction : 1};
 }
 
 std::string shorten_reason(std::string reason) {

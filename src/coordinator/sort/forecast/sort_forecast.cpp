@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "coordinator/sort/avoided_workers.h"
+#include "coordinator/sort/forecast/compression_gain.h"
 #include "coordinator/sort/sort_progress.h"
 #include "plan/cost_model.h"
 #include "util/median.h"
@@ -30,7 +31,7 @@ double get_compression_ratio(const RoundMembers& members) {
 }  // namespace
 
 void SortForecast::start_round(const RoundMembers& members, std::optional<plan::SortPlan> model) {
-  // The admission assumes incompressible records.
+  // The admission knows only the ratio of the stored input.
   if (compression_ratio_ > 1) model.reset();
   round_.emplace(Round{members, RoundForecast(context_, parameters_, progress_, members, time_factor_),
                        context_.get_seconds(), std::move(model)});
@@ -40,6 +41,13 @@ void SortForecast::start_round(const RoundMembers& members, std::optional<plan::
 }
 
 void SortForecast::end_round() {
+  if (round_ && !compression_gain_ && !parameters_.shape.compresses_output) {
+    const SpaceLedger& ledger = context_.get_space_ledger();
+    compression_gain_ = estimate_compression_gain(
+        parameters_, round_->members,
+        list_sort_candidates(parameters_, context_.get_workers(), ledger, context_.get_job_id()), ledger,
+        context_.get_job_id());
+  }
   round_.reset();
   restoration_ = {};
   next_round_key_.reset();
@@ -68,6 +76,7 @@ void SortForecast::fill_status(pb::JobStatus& status) const {
   status.set_remaining_seconds(remaining_seconds_);
   status.set_remaining_is_lower_bound(is_lower_bound());
   status.set_deadline_at_risk(lacks_input_);
+  if (compression_gain_) *status.mutable_compression_gain() = *compression_gain_;
 }
 
 plan::SortPlan SortForecast::plan_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const {

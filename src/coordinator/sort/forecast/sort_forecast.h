@@ -29,8 +29,8 @@ class SortForecast {
   // have changed. `pre_commit` is null until the output is complete.
   void update_estimate(const PreCommit* pre_commit = nullptr);
 
-  // Sets remaining_seconds. If the sort needs input that it cannot read, that is a lower bound, and the deadline at
-  // risk.
+  // Sets compression_gain and remaining_seconds. If the sort needs input that it cannot read, that is a lower bound,
+  // and the deadline at risk.
   void fill_status(pb::JobStatus& status) const;
 
  private:
@@ -75,6 +75,7 @@ class SortForecast {
   RestorationForecast restoration_;
   double remaining_seconds_ = 0;
   double update_seconds_ = 0;
+  std::optional<pb::CompressionGain> compression_gain_;
 };
 
 }  // namespace pipesort::coordinator
