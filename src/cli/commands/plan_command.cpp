@@ -151,11 +151,12 @@ pb::Prediction predict_within_capacity(std::span<const pb::NodeHardware> nodes, 
       input_bytes - static_cast<double>(prediction.reserved_bytes_per_node());
   if (spare_bytes < 0 && prediction.exchange_route() == pb::grouped && shape.exchange_route != pb::grouped) {
     shape.may_use_groups = false;
-    prediction = predict_within_capacity(nodes, shape, arguments);
-    prediction.set_exchange_reason("the disks have no room for the buckets of merge groups");
-  } else {
-    prediction.set_spare_bytes_per_node(std::llround(spare_bytes));
+    pb::Prediction direct = predict_within_capacity(nodes, shape, arguments);
+    direct.set_exchange_reason("the disks have no room for the buckets of merge groups");
+    *direct.mutable_exchange_options() = prediction.exchange_options();
+    return direct;
   }
+  prediction.set_spare_bytes_per_node(std::llround(spare_bytes));
   return prediction;
 }
 
