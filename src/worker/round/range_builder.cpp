@@ -256,6 +256,7 @@ RangeBuilder::Output RangeBuilder::merge_runs(sort::RunStore& store, const std::
   std::vector<pb::Partition> partitions = sink.finish(stop);
   for (std::size_t index = 0; index < partitions.size(); ++index)
     *result.add_finished_ranges() = make_finished_range(merged.outputs.at(index), std::move(partitions[index]));
+  result.set_compressed_fraction(sink.get_compressed_fraction());
   result.set_run_count(merged.run_count);
   result.set_spilled_bytes(merged.spilled_bytes);
   result.mutable_stage_times()->Add(merged.stage_times.begin(), merged.stage_times.end());
