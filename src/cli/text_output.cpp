@@ -216,6 +216,11 @@ std::string format_job_details(const pb::JobStatus& status) {
   if (status.has_error()) rows.push_back({"error", status.error().message()});
   if (!status.advice().empty()) rows.push_back({"next step", status.advice()});
   if (!status.checksum().empty()) rows.push_back({"checksum", status.checksum()});
+  if (status.has_compression_gain()) {
+    rows.push_back({"with --compress", fmt::format("{:.0f}% of the size, and about {:.0f}% of the time",
+                                                   100 * status.compression_gain().size_fraction(),
+                                                   100 * status.compression_gain().time_fraction())});
+  }
   add_phase_rows(status, rows);
   for (const pb::Slowdown& slowdown : status.slowdowns()) {
     rows.push_back(
@@ -333,13 +338,19 @@ std::string format_prediction(const pb::Prediction& prediction) {
     phase_rows.push_back({phase.name(), format_seconds(phase.seconds()), phase.bottleneck()});
   }
   phase_rows.push_back({"total", format_seconds(prediction.seconds()), prediction.bottleneck()});
-  return "Projected by the cost model:\n\n" + format_table(phase_rows) + "\n" +
-         format_table({{"nodes", std::to_string(prediction.node_count())},
-                       {"perfect two-pass sort", format_seconds(prediction.two_pass_seconds())},
-                       {"exchange", pb::ExchangeRoute_Name(prediction.exchange_route())},
-                       {"runs per node", std::to_string(prediction.runs_per_node())},
-                       {"spilled per node", format_size(prediction.spilled_bytes_per_node())},
-                       {"reserved per node", format_size(prediction.reserved_bytes_per_node())}}) +
+  std::vector<TableRow> rows = {{"nodes", std::to_string(prediction.node_count())},
+                                {"perfect two-pass sort", format_seconds(prediction.two_pass_seconds())},
+                                {"exchange", pb::ExchangeRoute_Name(prediction.exchange_route())},
+                                {"runs per node", std::to_string(prediction.runs_per_node())},
+                                {"spilled per node", format_size(prediction.spilled_bytes_per_node())},
+                                {"reserved per node", format_size(prediction.reserved_bytes_per_node())}};
+  if (const std::int64_t bytes = prediction.spare_bytes_per_node(); prediction.has_spare_bytes_per_node()) {
+    rows.push_back({bytes < 0 ? "missing per node" : "spare per node",
+                    format_size(std::abs(bytes)) + (bytes < 0 ? ", so the sort would be refused" : "")});
+  }
+  if (prediction.has_needed_core_count())
+    rows.push_back({"cores needed per node", std::to_string(prediction.needed_core_count())});
+  return "Projected by the cost model:\n\n" + format_table(phase_rows) + "\n" + format_table(rows) +
          format_exchange_options(prediction) +
          (prediction.is_rack_local() ? "\nThe uplinks would delay the sort, so its parity stays inside the racks.\n"
                                      : "");

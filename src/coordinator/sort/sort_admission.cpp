@@ -16,6 +16,7 @@
 #include "plan/node_model.h"
 #include "plan/parity_settings.h"
 #include "plan/space.h"
+#include "storage/files/manifest_layout.h"
 #include "storage/parity/codec.h"
 #include "util/random_id.h"
 
@@ -99,6 +100,18 @@ void describe_input_parity(std::span<const SortInput> inputs, plan::SortShape& s
       shape.input_unit_bytes = std::max(shape.input_unit_bytes, input.parity_index->get_unit_size());
     }
   }
+}
+
+// Sets input_compression_ratio and compresses_output.
+void describe_compression(const pb::SortRequest& request, std::span<const SortFile> files, plan::SortShape& shape) {
+  const auto is_compressed = [](const SortFile& entry) { return entry.file->has_frames(); };
+  shape.compresses_output =
+      request.has_compress() ? request.compress() : !files.empty() && std::ranges::all_of(files, is_compressed);
+  double stored_bytes = 0;
+  for (const SortFile& entry : files)
+    stored_bytes += static_cast<double>(storage::get_stored_size(*entry.file, shape.record_size));
+  shape.input_compression_ratio =
+      std::clamp(shape.get_bytes() / std::max(1.0, stored_bytes), 1.0, plan::kMaxCompressionRatio);
 }
 
 // Returns the part of the input that has parity, and no usable replica on any of `workers`.
@@ -246,10 +259,6 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
   const record::SortKeyFormat format(parameters.inputs.front().manifest->header().record_size(), parameters.key);
   parameters.partition_control = resolve_partition_control(request, format, get_manifest);
   parameters.files = list_sort_files(parameters.inputs);
-  const auto is_compressed = [](const SortFile& entry) { return entry.file->has_frames(); };
-  parameters.compresses_output =
-      request.has_compress() ? request.compress()
-                             : !parameters.files.empty() && std::ranges::all_of(parameters.files, is_compressed);
   std::uint64_t record_count = 0;
   std::set<std::uint32_t> replica_counts;
   for (const SortInput& input : parameters.inputs) {
@@ -274,6 +283,7 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
   inherit_rack_protection(replaced, workers, protection);
   parameters.shape.keeps_rack_protection = protection.keeps_rack_protection();
   describe_input_parity(parameters.inputs, parameters.shape);
+  describe_compression(request, parameters.files, parameters.shape);
   mark_presorted_inputs(format.get_fields(), parameters.inputs, parameters.shape);
   return parameters;
 }

@@ -26,9 +26,8 @@ struct SortParameters {
   pb::Schema schema;
   plan::SortShape shape;
   PartitionControl partition_control;
-  // For predictions. Only a round can measure it.
+  // For predictions, where it exceeds that of the stored input. Only a round can measure it.
   double compression_ratio = 1;
-  bool compresses_output = false;
 };
 
 // Throws InvalidInputError if the inputs do not fit each other or the key, or the request asks for more replicas than

@@ -40,11 +40,11 @@ class PartitionLanes {
 
   // Thread-safe.
   double get_page_wait_seconds() const { return page_wait_seconds_; }
-
- private:
+  // For pages that no partitioner fills. The caller has locked a lane, and holds one such page at most.
   Buffer acquire_page(const std::stop_token& stop);
   void send_page(std::uint32_t exchange_index, Buffer page);
 
+ private:
   const Round& round_;
   exchange::Exchange& exchange_;
   std::shared_ptr<BufferPool> page_pool_;

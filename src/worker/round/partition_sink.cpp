@@ -47,6 +47,7 @@ PartitionSink::PartitionSink(Round& round, std::uint64_t expected_record_count,
                      .record_size = round.spec.record_size(),
                      .record_count = expected_record_count},
                     round.format.get_fields()),
+      probe_(round.spec.record_size(), round.shape.get_range_bytes()),
       updater_(stop) {
   updater_.spawn("output-targets", [this](const std::stop_token& thread_stop) { follow_updates(thread_stop); });
 }
@@ -58,6 +59,7 @@ void PartitionSink::submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_
   ++stripe_counts_.back();
   declared_writes_.subtract(stripe.size());
   index_writer_.add_records(stripe.get_bytes());
+  if (!round_.spec.compresses_output()) probe_.add_records(stripe.get_bytes());
   writer_.submit(std::move(stripe), block_crcs);
 }
 

@@ -56,6 +56,7 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec, std::shared
             .input_unit_bytes = spec.input_unit_bytes(),
             .has_rebuilt_input = spec.has_rebuilt_input(),
             .has_input_replicas = has_input_replicas(spec),
+            .compression_ratio = std::max(1.0, spec.compression_ratio()),
             .page_bytes = spec.page_bytes(),
             .may_reread = spec.may_reread(),
             .reserve_bytes = context.reserve_bytes,
@@ -131,7 +132,10 @@ record::PageFormat Round::get_page_format() const {
 double Round::get_network_bytes_per_second() const {
   const double link_rate = context.hardware.link_bytes_per_second();
   const double share = spec.uplink_share_bytes_per_second();
-  return share > 0 && spec.kind() != pb::merge_round ? std::min(link_rate, share) : link_rate;
+  // The output's replicas or parity take about as much of the link as the exchange does.
+  if (spec.kind() == pb::merge_round)
+    return link_rate / static_cast<double>(shape.output_replica_count + (spec.has_parity() ? 1 : 0));
+  return share > 0 ? std::min(link_rate, share) : link_rate;
 }
 
 double Round::get_seek_seconds() const {
