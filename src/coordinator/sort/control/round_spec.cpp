@@ -41,7 +41,8 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   spec.set_record_size(parameters.shape.record_size);
   *spec.mutable_key() = parameters.key;
   spec.set_unique(parameters.unique);
-  spec.set_compresses_output(parameters.compresses_output);
+  spec.set_compresses_output(parameters.shape.compresses_output);
+  spec.set_compression_ratio(parameters.shape.input_compression_ratio);
   spec.set_input_record_count(parameters.shape.record_count);
   *spec.mutable_members() = plan.members();
   spec.set_uplink_share_bytes_per_second(find_uplink_limit(list_member_workers(plan, context.get_workers())));
