@@ -60,7 +60,9 @@ pb::Prediction SortJob::predict_time() const {
   const std::vector<const WorkerInfo*> receivers =
       list_sort_candidates(parameters_, context_.get_workers(), context_.get_space_ledger(), context_.get_job_id());
   if (receivers.empty()) return {};
-  return plan_admission(parameters_, receivers, context_.get_space_ledger(), context_.get_job_id()).model.prediction;
+  SortParameters parameters = parameters_;
+  parameters.shape.deadline_seconds = context_.get_request().deadline_seconds();
+  return plan_admission(parameters, receivers, context_.get_space_ledger(), context_.get_job_id()).model.prediction;
 }
 
 void SortJob::create_round() {
@@ -243,6 +245,7 @@ SortAdmission SortJob::plan_exchange(WorkerList receivers) const {
   // A round that only tallies the input has no buckets, and the memory reserve has no room for any.
   parameters.shape.may_use_groups =
       !find_unfinished_ranges(progress_).ranges.empty() && context_.get_budget().reserve_bytes() == 0;
+  parameters.shape.deadline_seconds = context_.get_request().deadline_seconds() - context_.get_elapsed_seconds();
   parameters.shape.has_stalled =
       count_stalled_rounds(progress_) >= kMaxStalledDirectRoundCount && receivers.size() >= kMinStalledSortMemberCount;
   const SpaceLedger& ledger = context_.get_space_ledger();
