@@ -244,7 +244,7 @@ pb::JobList Coordinator::list_jobs() const {
   return list;
 }
 
-pb::Prediction Coordinator::predict_sort(const pb::SortRequest& submitted) const {
+pb::Prediction Coordinator::predict_sort(const pb::SortRequest& submitted, double deadline_seconds) const {
   const ClusterState& cluster = state_->cluster;
   if (cluster.membership.is_awaiting_workers()) throw UnavailableError("the new leader is waiting for the workers");
   if (cluster.network.is_pending(/*has_job=*/!state_->queue.get_jobs().empty()) && cluster.network.lacks_most_rates()) {
@@ -259,8 +259,10 @@ pb::Prediction Coordinator::predict_sort(const pb::SortRequest& submitted) const
   const WorkerMap& workers = cluster.membership.get_workers();
   const ManifestPointer replaced =
       cluster.datasets.has_name(request.output()) ? get_manifest(request.output()) : nullptr;
-  return check_and_predict_sort(resolve_sort_parameters(request, get_manifest, workers, {}, replaced), replaced,
-                                workers, state_->queue.has_budget_holder() ? SpaceLedger(workers) : cluster.space);
+  SortParameters parameters = resolve_sort_parameters(request, get_manifest, workers, {}, replaced);
+  parameters.shape.deadline_seconds = deadline_seconds;
+  return check_and_predict_sort(parameters, replaced, workers,
+                                state_->queue.has_budget_holder() ? SpaceLedger(workers) : cluster.space);
 }
 
 pb::PutAllocation Coordinator::allocate_put_files(const std::string& reference,

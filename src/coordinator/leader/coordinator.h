@@ -66,7 +66,7 @@ class Coordinator {
   // Oldest first.
   pb::JobList list_jobs() const;
   // Dry run of a sort: applies all checks of submission and admission, and changes nothing.
-  pb::Prediction predict_sort(const pb::SortRequest& submitted) const;
+  pb::Prediction predict_sort(const pb::SortRequest& submitted, double deadline_seconds = 0) const;
 
   pb::PutAllocation allocate_put_files(const std::string& reference, const pb::PutAllocationRequest& request);
   // Starts the commit, whose outcome is the job's. May be repeated.
