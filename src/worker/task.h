@@ -14,6 +14,10 @@ namespace pipesort::io {
 class DiskSet;
 }
 
+namespace pipesort::net {
+struct S3Settings;
+}
+
 namespace pipesort::storage {
 class ParityService;
 class RootCalls;
@@ -44,6 +48,8 @@ struct WorkerContext {
   // Absolute, with symbolic links resolved.
   std::vector<std::filesystem::path> import_roots;
   std::vector<std::filesystem::path> export_roots;
+  // Null without an object store.
+  std::shared_ptr<const net::S3Settings> s3;
   // See RootMounts::require_mounted().
   std::function<void(const storage::RootCalls&, const std::filesystem::path&)> require_mounted_root =
       [](const storage::RootCalls&, const std::filesystem::path&) {};

@@ -117,6 +117,7 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
   config.disks = load_disks(table, emulation);
   config.import_roots = get_resolved_paths(table, "import_roots");
   config.export_roots = get_resolved_paths(table, "export_roots");
+  config.s3 = net::load_s3_settings(table);
   config.memory_bytes = table.get_size("memory");
   const std::uint64_t min_memory_bytes =
       plan::kMinWorkerMemoryBytes +

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "io/disk/disk.h"
+#include "net/s3/s3_settings.h"
 #include "net/transport/address.h"
 
 namespace pipesort::worker {
@@ -26,6 +27,8 @@ struct WorkerConfig {
   std::vector<io::DiskOptions> disks;
   std::vector<std::filesystem::path> import_roots;
   std::vector<std::filesystem::path> export_roots;
+  // Null without an object store.
+  std::shared_ptr<const net::S3Settings> s3;
   std::uint64_t memory_bytes = 0;
   std::uint32_t thread_count = 0;
   // Zero unless the link is emulated.

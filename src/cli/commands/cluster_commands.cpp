@@ -17,6 +17,7 @@ struct StartArguments {
   const plan::Profile* profile = nullptr;
   // One for each option given. They override the profile.
   std::vector<SettingsUpdate> updates;
+  std::vector<std::string> s3_roots;
 };
 
 std::uint64_t parse_worker_memory(const std::string& text) {
@@ -37,6 +38,8 @@ void apply_arguments(const StartArguments& arguments, ClusterSettings& settings)
     settings.link_bytes_per_second = profile->link_bytes_per_second;
   }
   for (const SettingsUpdate& update : arguments.updates) update(settings);
+  if (!arguments.s3_roots.empty()) settings.s3_roots = arguments.s3_roots;
+  validate_s3_settings(settings);
 }
 
 LocalCluster start_with_progress(Context& context, const StartArguments& arguments) {
@@ -107,6 +110,14 @@ void add_start_command(Context& context, Command group) {
               &ClusterSettings::uplink_bytes_per_second, parse_rate);
   add_setting("--failure-timeout", "DURATION", "Silence after which a worker is lost (default: 10s)",
               &ClusterSettings::failure_timeout, parse_duration);
+  const auto keep_text = [](const std::string& text) { return text; };
+  const auto make_absolute = [](const std::string& path) { return (std::filesystem::absolute(".") / path).string(); };
+  add_setting("--s3-endpoint", "URL", "Of an S3-compatible store", &ClusterSettings::s3_endpoint, keep_text);
+  add_setting("--s3-region", "NAME", "Its region (default: us-east-1)", &ClusterSettings::s3_region, keep_text);
+  add_setting("--s3-credentials-file", "FILE", "In AWS's format", &ClusterSettings::s3_credentials_file, make_absolute);
+  add_setting("--s3-ca-file", "FILE", "Its CA (default: the system's)", &ClusterSettings::s3_ca_file, make_absolute);
+  command.add_strings("--s3-root", "URL", "s3://BUCKET[/PATH] for imports and exports; repeatable",
+                      arguments->s3_roots);
   command.add_flag("--tls", "Use TLS although all traffic is on loopback", [arguments] {
     arguments->updates.emplace_back([](ClusterSettings& settings) { settings.tls = true; });
   });

@@ -3,6 +3,7 @@
 #include "cli/commands/commands.h"
 #include "cli/job_runner.h"
 #include "client/mount/mount.h"
+#include "record/formats/file_encoding.h"
 #include "util/error.h"
 #include "util/json.h"
 #include "util/units.h"
@@ -42,17 +43,22 @@ void add_mount_command(Context& context, Command root) {
 }
 
 void add_export_command(Context& context, Command root) {
-  const Command command =
-      context.add_client_command(root, "export", "Write each partition as a plain file on its node, in parallel",
-                                 {"export output sorted/2027-01-08"});
+  const Command command = context.add_client_command(
+      root, "export", "Write each partition as a plain file on its node, in parallel",
+      {"export output sorted/2027-01-08", "export output s3://results/2027-01-08 --format csv --compression zstd"});
   pb::ExportRequest& request = *declare_job(context, command)->request.mutable_export_();
   command.add_string("NAME", "", "Dataset to export", *request.mutable_name()).require();
   command
-      .add_string("DIRECTORY", "", "A relative path is resolved below each worker's export roots",
+      .add_string("DIRECTORY", "", "A path below each worker's export roots, or s3://BUCKET/PATH",
                   *request.mutable_directory())
       .require();
-  command.add_flag("--replace", "Replace an earlier export, which stays if the job fails",
+  command.add_flag("--replace", "Replace an earlier export, once the new one is written",
                    [&request] { request.set_replace(true); });
+  command.add_option("--format", "FORMAT", "records or csv (default: records)",
+                     [&request](const std::string& value) { request.set_format(record::parse_file_format(value)); });
+  command.add_option("--compression", "NAME", "gzip or zstd (default: none)", [&request](const std::string& value) {
+    request.set_compression(record::parse_compression(value));
+  });
 }
 
 void add_unexport_command(Context& context, Command root) {

@@ -127,7 +127,7 @@ link_file = "{11}"
                      settings.tls, settings.memory_bytes, thread_count, format_disk_paths(layout, slot, ""),
                      format_disk_paths(layout, slot, kImportRootName), format_disk_paths(layout, slot, kExportRootName),
                      format_disk_paths(layout, slot, kEmulationFileName), settings.link_bytes_per_second, kLinkFileName,
-                     rack_line, uplink_line);
+                     rack_line + format_s3_settings(settings), uplink_line);
 }
 
 std::string format_process_config(const ClusterLayout& layout, ProcessSlot slot) {

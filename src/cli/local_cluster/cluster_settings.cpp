@@ -1,9 +1,11 @@
 #include "cli/local_cluster/cluster_settings.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "io/config_file.h"
 #include "io/small_file.h"
+#include "net/s3/s3_settings.h"
 #include "util/error.h"
 
 namespace pipesort::cli {
@@ -33,6 +35,13 @@ ClusterSettings load_cluster_settings(const std::filesystem::path& path) {
   settings.uplink_bytes_per_second = table.get_rate("uplink_bandwidth", 0);
   settings.failure_timeout = table.get_duration("failure_timeout");
   settings.tls = table.get_bool("tls");
+  if (const std::shared_ptr<const net::S3Settings> s3 = net::load_s3_settings(table)) {
+    settings.s3_endpoint = table.get_string("s3_endpoint");
+    settings.s3_region = table.get_string("s3_region", "");
+    settings.s3_credentials_file = s3->credentials_file;
+    settings.s3_ca_file = s3->ca_file;
+    settings.s3_roots = table.get_strings("s3_import_roots");
+  }
   table.reject_unknown_keys();
   return settings;
 }
@@ -61,7 +70,30 @@ tls = {}
                         settings.coordinator_count, settings.etcd_member_count, settings.disk_count,
                         settings.thread_count, settings.memory_bytes, settings.disk_bytes_per_second,
                         settings.seek_time.count(), settings.link_bytes_per_second, settings.rack_count,
-                        settings.uplink_bytes_per_second, settings.failure_timeout.count(), settings.tls));
+                        settings.uplink_bytes_per_second, settings.failure_timeout.count(), settings.tls) +
+                format_s3_settings(settings));
+}
+
+std::string format_s3_settings(const ClusterSettings& settings) {
+  std::string text;
+  for (const auto& [key, value] :
+       {std::pair("s3_endpoint", settings.s3_endpoint), std::pair("s3_region", settings.s3_region),
+        std::pair("s3_credentials_file", settings.s3_credentials_file), std::pair("s3_ca_file", settings.s3_ca_file)}) {
+    if (!value.empty()) text += fmt::format("{} = {}\n", key, quote_toml(value));
+  }
+  if (settings.s3_roots.empty()) return text;
+  std::vector<std::string> roots;
+  std::ranges::transform(settings.s3_roots, std::back_inserter(roots), quote_toml);
+  return text + fmt::format("s3_import_roots = [{0}]\ns3_export_roots = [{0}]\n", fmt::join(roots, ", "));
+}
+
+void validate_s3_settings(const ClusterSettings& settings) {
+  const std::string text = format_s3_settings(settings);
+  if (text.empty()) return;
+  if (settings.s3_endpoint.empty() || settings.s3_credentials_file.empty() || settings.s3_roots.empty()) {
+    throw InvalidInputError("an object store needs all of --s3-endpoint, --s3-credentials-file and --s3-root");
+  }
+  net::load_s3_credentials(net::load_s3_settings(ConfigTable::parse("cluster start", text))->credentials_file);
 }
 
 void validate_racks(const ClusterSettings& settings) {

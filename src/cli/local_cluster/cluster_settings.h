@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "util/clock.h"
 #include "util/numeric.h"
@@ -34,6 +35,13 @@ struct ClusterSettings {
   double uplink_bytes_per_second = 0;
   Seconds failure_timeout{10};
   bool tls = false;
+  // Empty without an object store. The paths are absolute.
+  std::string s3_endpoint;
+  std::string s3_region;
+  std::string s3_credentials_file;
+  std::string s3_ca_file;
+  // For both imports and exports.
+  std::vector<std::string> s3_roots;
 
   bool operator==(const ClusterSettings&) const = default;
 };
@@ -42,6 +50,12 @@ struct ClusterSettings {
 ClusterSettings load_cluster_settings(const std::filesystem::path& path);
 
 void save_cluster_settings(const std::filesystem::path& path, const ClusterSettings& settings);
+
+// Returns the s3_* lines of a worker's configuration.
+std::string format_s3_settings(const ClusterSettings& settings);
+
+// Throws InvalidInputError if a worker would refuse those lines.
+void validate_s3_settings(const ClusterSettings& settings);
 
 // Throws InvalidInputError if the racks do not suit the other settings.
 void validate_racks(const ClusterSettings& settings);

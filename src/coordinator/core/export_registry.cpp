@@ -126,6 +126,7 @@ void ExportRegistry::commit_abandonment() {
 }
 
 void ExportRegistry::stage_publication(pb::ExportGeneration generation) {
+  if (generation.has_objects()) return stage_erasure(generation.id());
   stage_state(std::move(generation), pb::ExportGeneration::committed);
 }
 
@@ -162,6 +163,7 @@ google::protobuf::RepeatedPtrField<pb::ExportGeneration> ExportRegistry::list_cl
     cleanup.set_id(generation->id());
     cleanup.set_state(generation->state());
     *cleanup.mutable_paths() = generation->paths();
+    if (generation->has_objects()) *cleanup.mutable_objects() = generation->objects();
   }
   return cleanups;
 }

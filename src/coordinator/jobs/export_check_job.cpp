@@ -1,5 +1,7 @@
 #include "coordinator/jobs/export_job.h"
 #include "coordinator/jobs/export_selection.h"
+#include "coordinator/jobs/export_steps.h"
+#include "coordinator/jobs/object_export_job.h"
 #include "coordinator/tasks/worker_selection.h"
 
 namespace pipesort::coordinator {
@@ -31,14 +33,7 @@ class ExportCheckJob final : public Job {
     const std::vector<SelectedExport> exports = select_exports(context_, cluster_.exports, inspection_, outcomes);
     const SelectedExport* const own = find_own_export(exports, record_);
     const pb::ExportMarker* const marker = own != nullptr ? own->find_intact_marker() : nullptr;
-    if (marker == nullptr) {
-      const std::string reason = "its exported records are missing or modified";
-      context_.record_outdated_result(reason);
-      const std::string& name = record_.status().request().export_().name();
-      const bool has_dataset = cluster_.datasets.has_name(name);
-      throw Error(has_dataset ? ErrorCode::kFailed : ErrorCode::kNotFound, "{}, and dataset {} {}", reason, name,
-                  has_dataset ? "is unavailable" : "does not exist");
-    }
+    if (marker == nullptr) fail_export_check(context_, cluster_, record_);
     marker_ = *marker;
     context_.keep_result();
   }
@@ -54,6 +49,7 @@ class ExportCheckJob final : public Job {
 }  // namespace
 
 std::unique_ptr<Job> create_export_check_job(JobContext& context, ClusterState& cluster, const pb::JobRecord& record) {
+  if (is_object_export(record)) return create_object_export_job(context, cluster, record);
   return std::make_unique<ExportCheckJob>(context, cluster, record);
 }
 

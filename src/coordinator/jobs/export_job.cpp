@@ -4,17 +4,17 @@
 
 #include "coordinator/jobs/export_selection.h"
 #include "coordinator/jobs/export_space.h"
+#include "coordinator/jobs/export_steps.h"
+#include "coordinator/jobs/object_export_job.h"
 #include "coordinator/jobs/sections.h"
 #include "coordinator/tasks/retry_budget.h"
 #include "coordinator/tasks/worker_selection.h"
-#include "record/tally.h"
 #include "storage/files/export_generation_path.h"
 
 namespace pipesort::coordinator {
 namespace {
 
 constexpr int kMaxLossCount = 2;
-constexpr std::uint32_t kMarkerFormatVersion = 1;
 
 // Writes each section as plain files on the worker that holds it. All live workers take part in each step, so that
 // every export root gets a link and a marker. After a failure in any step, it starts over with a new generation.
@@ -28,6 +28,7 @@ class ExportJob final : public Job {
         tasks_(context),
         retries_(context) {
     validate_worker_path("directory", request_.directory());
+    validate_export_encoding(request_, dataset_->header());
   }
 
   void start() override {
@@ -117,6 +118,7 @@ class ExportJob final : public Job {
       *task.mutable_paths() = paths_[worker];
       if (step == pb::ExportTask::write) {
         add_sections(spec, *task.mutable_sections(), assignment_[worker], context_.get_workers());
+        set_export_encoding(request_, dataset_->header(), task);
       } else if (written_paths_.contains(worker)) {
         *task.mutable_written_paths() = written_paths_.at(worker);
       }
@@ -181,7 +183,7 @@ class ExportJob final : public Job {
     const SelectedExport* const own = find_own_export(exports, record_);
     const pb::ExportMarker* const marker =
         own != nullptr && has_current_dataset(*own) ? own->find_intact_marker() : nullptr;
-    if (marker == nullptr) {
+    if (marker == nullptr || !has_requested_encoding(*marker, request_)) {
       if (record_.may_keep_result())
         context_.record_outdated_result("its exported records are missing, modified or not those of its input");
       return false;
@@ -245,27 +247,12 @@ class ExportJob final : public Job {
   // Throws ProofError if the written records are not the dataset's.
   void check_files(const TaskOutcomes& outcomes) {
     context_.reserve_space({});
-    record::Tally tally;
-    std::uint64_t file_count = 0;
+    ExportTotals totals;
     for (const auto& [worker, outcome] : outcomes) {
-      const pb::DatasetTaskResult& result = outcome.report.dataset_result();
-      for (const pb::SectionResult& section : result.sections()) tally += record::Tally::from_message(section.tally());
-      file_count += result.sections_size();
-      written_paths_[worker] = result.export_().written_paths();
+      totals.add_result(outcome.report.dataset_result());
+      written_paths_[worker] = get_export_result(outcome).written_paths();
     }
-    const pb::DatasetHeader& header = dataset_->header();
-    compare_tallies("the export", tally, "dataset " + header.name(), record::Tally::from_message(header.tally()),
-                    header.has_checksum());
-    pb::ExportMarker& marker = *task_.mutable_marker();
-    marker.set_format_version(kMarkerFormatVersion);
-    marker.set_job_id(record_.status().job_id());
-    marker.set_requested_job_id(context_.get_requested_job_id());
-    marker.set_attempt(generation_.attempt());
-    marker.set_dataset(header.name());
-    marker.set_record_size(header.record_size());
-    marker.set_record_count(tally.record_count);
-    marker.set_checksum(tally.format_checksum());
-    marker.set_file_count(file_count);
+    *task_.mutable_marker() = totals.make_marker(record_, dataset_->header(), generation_.attempt());
     run_step(pb::ExportTask::seal, &ExportJob::publish_directories);
   }
 
@@ -331,6 +318,7 @@ class ExportJob final : public Job {
 }  // namespace
 
 std::unique_ptr<Job> create_export_job(JobContext& context, ClusterState& cluster, const pb::JobRecord& record) {
+  if (is_object_export(record)) return create_object_export_job(context, cluster, record);
   return std::make_unique<ExportJob>(context, cluster, record);
 }
 

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "coordinator/core/imported_file_set.h"
+#include "storage/files/export_file_name.h"
 #include "storage/files/export_generation_path.h"
 #include "storage/files/file_store.h"
 #include "storage/files/manifest_layout.h"
@@ -100,7 +101,7 @@ const pb::ExportMarker* SelectedExport::find_intact_marker() const {
   std::uint64_t byte_count = 0;
   for (const auto& entry : file_sizes) byte_count += entry.second;
   const bool is_complete = marker != nullptr && file_sizes.size() == marker->file_count() &&
-                           byte_count == marker->record_count() * marker->record_size();
+                           byte_count == storage::count_exported_bytes(*marker);
   return is_complete ? marker : nullptr;
 }
 

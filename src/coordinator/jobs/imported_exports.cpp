@@ -35,9 +35,11 @@ bool would_select_name(const std::filesystem::path& glob, const pb::ListedFile& 
 
 // An absolute pattern selects among the roots, and one such as part-0000003-* among the names.
 bool selects_part_of_export(const std::filesystem::path& glob, const pb::ListedFile& listed) {
-  return glob.is_absolute() || !would_select_name(glob, listed, storage::make_export_file_name(0, 0)) ||
-         !would_select_name(glob, listed, storage::make_export_file_name(999'999, 99'999'999'999'999)) ||
-         !storage::is_export_file_name(std::filesystem::path(listed.matched_path()).filename().native());
+  const std::string name = std::filesystem::path(listed.matched_path()).filename();
+  const record::FileEncoding encoding = record::choose_file_encoding(name);
+  return glob.is_absolute() || !would_select_name(glob, listed, storage::make_export_file_name(0, 0, encoding)) ||
+         !would_select_name(glob, listed, storage::make_export_file_name(999'999, 99'999'999'999'999, encoding)) ||
+         !storage::is_export_file_name(name);
 }
 
 void refuse_mixed_exports(const TaskOutcomes& outcomes) {

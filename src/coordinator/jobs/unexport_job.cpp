@@ -4,6 +4,7 @@
 #include "coordinator/jobs/export_selection.h"
 #include "coordinator/tasks/job_support.h"
 #include "coordinator/tasks/worker_selection.h"
+#include "net/s3/object_url.h"
 #include "storage/files/export_generation_path.h"
 
 namespace pipesort::coordinator {
@@ -20,6 +21,11 @@ class UnexportJob final : public Job {
   UnexportJob(JobContext& context, ClusterState& cluster, const pb::JobRecord& record)
       : context_(context), cluster_(cluster), record_(record), tasks_(context) {
     validate_worker_path("directory", request_.directory());
+    if (net::is_object_url(request_.directory())) {
+      throw InvalidInputError(
+          "unexport does not apply to directory={}; delete its _SUCCESS and then its other objects in the store",
+          request_.directory());
+    }
     const double age_seconds = request_.older_than_seconds();
     if (std::isnan(age_seconds) || age_seconds < 0 || age_seconds > kMaxAgeSeconds) {
       throw InvalidInputError("older_than_seconds={}, expected 0 to {}", age_seconds, kMaxAgeSeconds);

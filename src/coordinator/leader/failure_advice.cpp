@@ -1,6 +1,7 @@
 #include "coordinator/leader/failure_advice.h"
 
 #include "coordinator/leader/job_descriptor.h"
+#include "net/s3/object_url.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -31,6 +32,11 @@ std::string_view get_remedy(const Error& error, const pb::JobStatus& status) {
   if (status.phase() == "upload") return "check the client's machine and its network";
   if (status.counters().contains("no_progress_timeout")) {
     return "look for a hung disk or mount in 'pipesort nodes' and the workers' logs, and restart that worker";
+  }
+  if (const pb::JobRequest& request = status.request();
+      net::is_object_url(request.export_().directory()) || net::is_object_url(request.import().glob()) ||
+      std::ranges::any_of(request.import().globs(), net::is_object_url)) {
+    return "correct the cause that the error names, in the object store or in the workers' s3_* settings";
   }
   if (status.counters().contains("round_limit_reached")) {
     return "drain the workers that the job's events name most often; 'pipesort calibrate' tests their network";

@@ -6,6 +6,7 @@
 #include "coordinator/leader/outdated_result.h"
 #include "coordinator/leader/pending_validation.h"
 #include "coordinator/sort/control/sort_job.h"
+#include "net/s3/object_url.h"
 #include "util/request_lists.h"
 
 namespace pipesort::coordinator {
@@ -82,17 +83,24 @@ JobDescriptor describe_verify_job(const pb::VerifyRequest& request) {
 }
 
 JobDescriptor describe_export_job(const pb::ExportRequest& request, bool retries) {
+  const bool is_in_store = net::is_object_url(request.directory());
   JobDescriptor job{.names = {.inputs = {request.name()}}};
   job.paths = {net::Access::kWrite, "export", {request.directory()}};
+  if (is_in_store && !request.directory().ends_with('/')) job.paths.paths.front() += '/';
+  // The parts of an upload and the encoders exceed a share of the reserve.
+  if (is_in_store || request.format() > pb::records || request.compression() != pb::uncompressed)
+    job.choose_reserve_budget = [](const BudgetQuery&) { return std::optional<std::size_t>(); };
   job.exclusive_resources = kExportDirectoriesResource;
-  if (request.replace() || retries) job.exclusive_resources |= kExportedFilesResource;
+  if ((request.replace() || retries) && !is_in_store) job.exclusive_resources |= kExportedFilesResource;
   // A running export would exclude other exports and imports.
   job.waits_for_input_in_queue = true;
   job.checks_own_files = true;
   job.find_outdated_reason = [](const ClusterState& cluster, const pb::JobRecord& succeeded, const pb::JobRequest&) {
     const pb::JobStatus& status = succeeded.status();
-    return cluster.exports.find_outdated_reason(status.owner(), status.job_id(),
-                                                status.request().export_().directory());
+    const std::string& directory = status.request().export_().directory();
+    // Only the store knows its exports.
+    if (net::is_object_url(directory)) return std::optional<std::string>();
+    return cluster.exports.find_outdated_reason(status.owner(), status.job_id(), directory);
   };
   job.create_job = [](const JobArguments& arguments) {
     return create_export_job(arguments.context, arguments.cluster, arguments.context.get_record());

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "coordinator/leader/job_descriptor.h"
+#include "net/s3/object_url.h"
 #include "proto/api_server.pb.h"
 #include "util/json.h"
 
@@ -85,8 +86,11 @@ void check_job_permission(const net::ClientIdentity& client, const pb::JobReques
   }
   check_input_permission(client, request);
   if (job.names.has_output) client.require_access(net::Access::kWrite, "dataset", job.names.output);
-  for (const std::filesystem::path path : job.paths.paths)
-    client.require_access(job.paths.access, job.paths.subject, path.lexically_normal().string());
+  for (const std::string& path : job.paths.paths) {
+    // The address of an object is literal, and its job refuses a ".." component.
+    client.require_access(job.paths.access, job.paths.subject,
+                          net::is_object_url(path) ? path : std::filesystem::path(path).lexically_normal().string());
+  }
 }
 
 void check_plan_permission(const net::ClientIdentity& client, const pb::JobRequest& request) {

@@ -47,8 +47,11 @@ std::vector<std::string> TokenLimits::list_prefixes(Access access) const {
 
 bool TokenLimits::permits_name(Access access, std::string_view name) const {
   const std::vector<std::string> prefixes = list_prefixes(access);
-  return prefixes.empty() ||
-         std::ranges::any_of(prefixes, [&](const std::string& prefix) { return name.starts_with(prefix); });
+  // A prefix such as "s", which is meant for datasets, must not open all buckets.
+  constexpr std::string_view kObjectScheme = "s3://";
+  return prefixes.empty() || std::ranges::any_of(prefixes, [&](const std::string& prefix) {
+           return name.starts_with(prefix) && name.starts_with(kObjectScheme) == prefix.starts_with(kObjectScheme);
+         });
 }
 
 std::string format_limits(const TokenLimits& limits) {

@@ -1,25 +1,30 @@
 #pragma once
 
-#include <fmt/format.h>
-
-#include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "proto/export.pb.h"
+#include "record/formats/file_encoding.h"
+
 namespace pipesort::storage {
 
-// Returns the name of the file that starts at the given record. Names sort in record order.
-inline std::string make_export_file_name(std::uint32_t partition_index, std::uint64_t first_record) {
-  return fmt::format("part-{:07}-{:015}.dat", partition_index, first_record);
-}
+// Returns the name of the file that starts at the given record. Names sort in record order. The name of an object also
+// has the ID of its generation, since it has no directory of its own.
+std::string make_export_file_name(std::uint32_t partition_index, std::uint64_t first_record,
+                                  const record::FileEncoding& encoding = {},
+                                  std::optional<std::uint64_t> generation_id = std::nullopt);
 
-// Returns whether make_export_file_name() can return `name`.
-inline bool is_export_file_name(std::string_view name) {
-  static const std::string kFirstName = make_export_file_name(0, 0);
-  return std::ranges::equal(name, kFirstName, [](char actual, char expected) {
-    return expected == '0' ? actual >= '0' && actual <= '9' : actual == expected;
-  });
+// Returns whether make_export_file_name() can return `name` without a generation ID.
+bool is_export_file_name(std::string_view name);
+
+// Returns the generation ID with which make_export_file_name() returns `name`, if there is one.
+std::optional<std::uint64_t> find_object_generation_id(std::string_view name);
+
+// Returns the size of all files of the export.
+inline std::uint64_t count_exported_bytes(const pb::ExportMarker& marker) {
+  return marker.has_byte_count() ? marker.byte_count() : marker.record_count() * marker.record_size();
 }
 
 }  // namespace pipesort::storage

@@ -46,8 +46,10 @@ void make_export_directories(const fs::path& directory) {
     io::throw_errno("write", path);
   }
   const std::string cause = describe_errno();
-  throw RefusedError("the file system of {} cannot take an export, because it does not support {}: {}",
-                     path.parent_path().parent_path().string(), feature, cause);
+  throw RefusedError(
+      "the file system of {} cannot take an export, because it does not support {}: {}; for an object store, export to "
+      "s3://BUCKET/PATH",
+      path.parent_path().parent_path().string(), feature, cause);
 }
 
 // A worker that shares the root may have created it.

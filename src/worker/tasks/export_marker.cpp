@@ -47,7 +47,9 @@ bool CurrentMarker::owns_file(const std::string& file_name) const {
   if (is_complete() || !content.file_names().empty()) {
     return std::ranges::binary_search(content.file_names(), file_name);
   }
-  return !std::ranges::binary_search(content.foreign_files().names(), file_name);
+  // The releases that have written such a marker had only plain records.
+  return (file_name.ends_with(".dat") || content.has_encoding()) &&
+         !std::ranges::binary_search(content.foreign_files().names(), file_name);
 }
 
 std::optional<CurrentMarker> find_current_marker(const std::filesystem::path& directory) {

@@ -26,7 +26,7 @@ void ExportRecognizer::set_export_ids(pb::ListedFile& listed) {
 void ExportRecognizer::record_marker(const CurrentMarker& marker) {
   const pb::ExportMarker& content = marker.content;
   (*result_.mutable_export_file_counts())[get_export_id(content)] = content.file_count();
-  (*result_.mutable_export_byte_counts())[get_export_id(content)] = content.record_count() * content.record_size();
+  (*result_.mutable_export_byte_counts())[get_export_id(content)] = storage::count_exported_bytes(content);
   for (const std::string& name : content.file_names()) {
     if (!marker.owns_file(name) || io::is_present(directory_ / name)) continue;
     (*result_.mutable_missing_export_files())[get_export_part_id(content)] = name;

@@ -14,6 +14,7 @@
 #include "worker/tasks/export_generation.h"
 #include "worker/tasks/export_listing.h"
 #include "worker/tasks/export_writer.h"
+#include "worker/tasks/object_export_task.h"
 #include "worker/tasks/root_disks.h"
 
 namespace pipesort::worker {
@@ -123,6 +124,7 @@ class ExportStep {
       case pb::ExportTask::publish:
         return visit_paths(std::bind_front(&ExportStep::publish_directory, this));
       case pb::ExportTask::remove:
+        run_object_cleanups(run_, stop);
         for (const auto& [path, reason] : run_cleanups()) record_skip(reason);
         return visit_paths([this](const fs::path& path) {
           remove_at_path(path, [path, roots = calls_.share_roots(), spec = run_.share_spec()] {
@@ -182,6 +184,7 @@ class ExportStep {
   std::map<fs::path, std::string> run_cleanups() {
     std::map<fs::path, std::string> failures;
     for (const pb::ExportGeneration& cleanup : task_.cleanups()) {
+      if (cleanup.has_objects()) continue;
       const std::size_t earlier_failure_count = failures.size();
       for (const fs::path& path : list_generation_paths(cleanup)) {
         try {
@@ -334,6 +337,8 @@ class ExportStep {
 
 }  // namespace
 
-void run_export_task(TaskRun& run, const std::stop_token& stop) { ExportStep(run).run(stop); }
+void run_export_task(TaskRun& run, const std::stop_token& stop) {
+  run.get_spec().export_().has_objects() ? run_object_export_task(run, stop) : ExportStep(run).run(stop);
+}
 
 }  // namespace pipesort::worker

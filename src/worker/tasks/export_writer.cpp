@@ -3,13 +3,11 @@
 #include <algorithm>
 
 #include "io/disk/disk_set.h"
-#include "record/tally.h"
-#include "storage/files/export_file_name.h"
 #include "storage/files/file_store.h"
 #include "storage/files/manifest_layout.h"
-#include "storage/parity/sources.h"
 #include "util/logging.h"
 #include "worker/tasks/export_directory.h"
+#include "worker/tasks/export_piece.h"
 #include "worker/tasks/plain_file_writer.h"
 
 namespace pipesort::worker {
@@ -28,25 +26,17 @@ struct Destination {
   std::string failure;
 };
 
-// The part of a section that becomes one file.
-struct Piece {
-  const pb::Section* section = nullptr;
-  std::uint64_t first_record = 0;
-  std::uint64_t record_count = 0;
+struct Piece : ExportPiece {
   Destination* destination = nullptr;
 };
 
 std::vector<Piece> cut_pieces(const pb::DatasetTaskSpec& spec, std::size_t destination_count) {
   std::vector<Piece> pieces;
   for (const pb::Section& section : spec.export_().sections()) {
-    const std::uint64_t record_count = section.record_count();
     const std::uint64_t max_piece_count = section.content().files_size() > 1 ? destination_count : 1;
-    const std::uint64_t piece_record_count = divide_rounding_up(
-        record_count,
-        std::clamp<std::uint64_t>(record_count * spec.record_size() / kMinPieceBytes, 1, max_piece_count));
-    for (std::uint64_t first_record = 0; first_record < record_count; first_record += piece_record_count) {
-      pieces.push_back({&section, first_record, std::min(piece_record_count, record_count - first_record)});
-    }
+    const std::uint64_t piece_count =
+        std::clamp<std::uint64_t>(section.record_count() * spec.record_size() / kMinPieceBytes, 1, max_piece_count);
+    for (const ExportPiece& piece : cut_section(section, piece_count)) pieces.push_back({piece});
   }
   return pieces;
 }
@@ -70,32 +60,15 @@ DiskQueues<Piece*> assign_pieces(const pb::ExportTask& task, std::vector<Piece>&
   return queues;
 }
 
-void write_piece(TaskRun& run, storage::PartitionReader::Options options, const std::shared_ptr<BufferPool>& pool,
-                 const Piece& piece, const std::stop_token& stop) {
-  const WorkerContext& context = run.get_context();
+void write_piece(TaskRun& run, const PieceEncoder& encoder, std::size_t reader_bytes,
+                 const std::shared_ptr<BufferPool>& pool, const Piece& piece, const std::stop_token& stop) {
   const std::filesystem::path& directory = piece.destination->directory;
-  const std::string name = storage::make_export_file_name(piece.section->partition_index(),
-                                                          piece.section->first_record() + piece.first_record);
-  options.parity = storage::create_parity_sources(context.storage, piece.section->parity_sources(),
-                                                  run.get_spec().worker_addresses());
-  options.first_record = piece.section->first_content_record() + piece.first_record;
-  options.record_count = piece.record_count;
-  PlainFileWriter writer(context.disks->get_disk(piece.destination->disk_index), piece.destination->calls, pool,
-                         directory / make_staged_name(name), piece.record_count * options.record_size);
-  storage::PartitionReader reader(context.storage, options, piece.section->content(), run.get_spec().worker_addresses(),
-                                  stop);
-  record::Tally tally;
-  while (const Buffer buffer = reader.read_next(stop)) {
-    tally.add_without_ordinals(buffer.get_bytes(), options.record_size);
-    writer.append(buffer.get_bytes(), stop);
-    run.add_processed_bytes(buffer.size());
-  }
+  const std::string name = encoder.make_name(piece);
+  PlainFileWriter writer(run.get_context().disks->get_disk(piece.destination->disk_index), piece.destination->calls,
+                         pool, directory / make_staged_name(name), encoder.find_size(piece).value_or(0));
+  pb::DatasetTaskResult result = encoder.encode(
+      piece, reader_bytes, [&](Bytes bytes) { writer.append(bytes, stop); }, stop);
   writer.finish(stop);
-
-  pb::DatasetTaskResult result;
-  pb::SectionResult& entry = *result.add_sections();
-  entry.set_index(piece.section->index());
-  *entry.mutable_tally() = tally.to_message();
   result.mutable_export_()->add_written_paths(directory / name);
   run.add_result(result);
 }
@@ -103,13 +76,18 @@ void write_piece(TaskRun& run, storage::PartitionReader::Options options, const 
 // Clears the destination of each piece that has been written.
 void write_pieces(TaskRun& run, const DiskQueues<Piece*>& queues, const std::stop_token& stop) {
   process_disk_queues(queues, stop, [&](const std::vector<Piece*>& pieces, const std::stop_token& queue_stop) {
-    const storage::PartitionReader::Options options = run.get_reader_options(2 * queues.size());
-    const auto pool = std::make_shared<BufferPool>(
-        run.get_context().storage.arena, options.memory_bytes / kWriteBufferCount, kWriteBufferCount, queue_stop);
+    const std::size_t stream_bytes = run.get_stream_memory_bytes(queues.size(), SIZE_MAX);
+    const std::size_t thread_count = run.get_context().hardware.thread_count() / queues.size();
+    // The encoder gets up to two thirds, and the writes half of the rest.
+    const PieceEncoder encoder(run, {.max_heap_bytes = stream_bytes / 3 * 2, .max_thread_count = thread_count},
+                               queue_stop);
+    const std::size_t buffer_bytes = std::min((stream_bytes - encoder.get_heap_bytes()) / 2, kMaxExportReaderBytes);
+    const auto pool = std::make_shared<BufferPool>(run.get_context().storage.arena, buffer_bytes / kWriteBufferCount,
+                                                   kWriteBufferCount, queue_stop);
     for (Piece* piece : pieces) {
       if (!piece->destination->failure.empty()) continue;
       try {
-        write_piece(run, options, pool, *piece, queue_stop);
+        write_piece(run, encoder, buffer_bytes, pool, *piece, queue_stop);
         piece->destination = nullptr;
       } catch (const IoError& error) {
         piece->destination->failure = error.what();

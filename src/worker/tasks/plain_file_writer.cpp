@@ -17,7 +17,7 @@ constexpr Seconds kMaxRemovalWait{1};
 std::shared_ptr<io::File> create_preallocated_file(const fs::path& path, std::uint64_t size) {
   std::shared_ptr<io::File> file = io::File::create(path);
   try {
-    file->preallocate(0, round_up(size, kIoAlignment));
+    if (size > 0) file->preallocate(0, round_up(size, kIoAlignment));
   } catch (const IoError&) {
     io::get_file_system().unlink(path);
     throw;

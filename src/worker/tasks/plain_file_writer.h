@@ -13,8 +13,8 @@ namespace pipesort::worker {
 // Methods throw IoError and CancelledError. Not thread-safe.
 class PlainFileWriter {
  public:
-  // `calls` is the queue of the file's root. `pool` bounds the bytes in flight. `size` is the final size.
-  // `path` must be absolute, and have no symbolic links.
+  // `calls` is the queue of the file's root. `pool` bounds the bytes in flight. `size` is the final size, or
+  // zero if it is unknown. `path` must be absolute, and have no symbolic links.
   PlainFileWriter(io::Disk& disk, std::shared_ptr<io::CallQueue> calls, std::shared_ptr<BufferPool> pool,
                   std::filesystem::path path, std::uint64_t size);
   PlainFileWriter(const PlainFileWriter&) = delete;

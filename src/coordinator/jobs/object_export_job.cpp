@@ -1,0 +1,287 @@
+#include "coordinator/jobs/object_export_job.h"
+
+#include "coordinator/jobs/export_selection.h"
+#include "coordinator/jobs/export_steps.h"
+#include "coordinator/jobs/sections.h"
+#include "coordinator/tasks/worker_selection.h"
+#include "storage/files/export_file_name.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// One or two workers may be cut off from the store. After more such failures, the store itself is taken to be down.
+constexpr int kMaxStoreFailureCount = 3;
+
+// Returns the parts of `sections` that lie within one of `ranges`. Both are in record order, and may be divided
+// differently.
+std::vector<pb::Section> intersect_sections(const std::vector<pb::Section>& sections,
+                                            const std::vector<pb::Section>& ranges) {
+  const auto get_end = [](const pb::Section& section) {
+    return std::pair(section.partition_index(), section.first_record() + section.record_count());
+  };
+  std::vector<pb::Section> parts;
+  auto range = ranges.begin();
+  for (auto section = sections.begin(); section != sections.end() && range != ranges.end();) {
+    const std::uint64_t first_record = std::max(section->first_record(), range->first_record());
+    const std::uint64_t end_record = std::min(get_end(*section).second, get_end(*range).second);
+    if (section->partition_index() == range->partition_index() && first_record < end_record) {
+      pb::Section& part = parts.emplace_back(*section);
+      part.set_index(parts.size() - 1);
+      part.set_first_content_record(section->first_content_record() + first_record - section->first_record());
+      part.set_first_record(first_record);
+      part.set_record_count(end_record - first_record);
+    }
+    ++(get_end(*section) < get_end(*range) ? section : range);
+  }
+  return parts;
+}
+
+// Has each worker upload its sections, and completes the uploads only when all are in the store. Uploaded parts do not
+// depend on their worker, so a failure repeats only the failed tasks. A new leader starts a new generation.
+class ObjectExportJob final : public Job {
+ public:
+  ObjectExportJob(JobContext& context, ClusterState& cluster, const pb::JobRecord& record)
+      : context_(context), cluster_(cluster), record_(record), tasks_(context), retries_(context) {
+    const net::ObjectUrl prefix = net::parse_object_url(request_.directory()).get_directory_prefix();
+    // The objects' names must fit too.
+    net::parse_object_url(prefix.append(storage::make_export_file_name(0, 0, {pb::csv, pb::zstd}, 0)).format());
+    task_.set_directory(prefix.format());
+    task_.mutable_objects();
+    if (record_.checks_result_only()) return;
+    dataset_ = context_.get_input(request_.name());
+    validate_export_encoding(request_, dataset_->header());
+  }
+
+  void start() override {
+    registry_.commit_abandonment();
+    if (dataset_ && context_.try_wait_for_input()) return;
+    run_on_one_worker(pb::ExportTask::inspect, &ObjectExportJob::check_prefix);
+  }
+
+  bool suspend() override {
+    registry_.commit_abandonment();
+    return false;
+  }
+
+  pb::Prediction predict_time() const override {
+    return dataset_ ? predict_disk_passes(context_.get_workers(), dataset_->header(), /*pass_count=*/1)
+                    : pb::Prediction();
+  }
+
+  void fill_status(pb::JobStatus& status) const override {
+    if (dataset_) {
+      const pb::DatasetHeader& header = dataset_->header();
+      status.set_progress(get_progress(totals_.get_record_count() * header.record_size() + tasks_.get_processed_bytes(),
+                                       header.tally().record_count() * header.record_size()));
+    } else {
+      status.set_record_size(marker_.record_size());
+    }
+    status.set_record_count(marker_.record_count());
+    status.set_checksum(marker_.checksum());
+  }
+
+ private:
+  using Continuation = void (ObjectExportJob::*)(const pb::ObjectExportResult&);
+
+  // Returns the live workers that have not failed, or else all live ones. A draining worker only serves reads.
+  std::vector<std::string> list_participants() const {
+    const std::vector<std::string> live_workers = list_live_workers(context_.get_workers());
+    std::vector<std::string> workers = live_workers;
+    std::erase_if(workers, [this](const std::string& worker) {
+      return failed_workers_.contains(worker) || context_.get_workers().at(worker).is_draining;
+    });
+    return workers.empty() ? live_workers : workers;
+  }
+
+  pb::ExportTask& add_task(TaskSpecs& specs, const std::string& worker, pb::ExportTask::Step step) const {
+    pb::DatasetTaskSpec& spec = get_or_add_spec(specs, worker, dataset_ ? dataset_->header() : pb::DatasetHeader());
+    pb::ExportTask& task = *spec.mutable_export_() = task_;
+    task.set_step(step);
+    return task;
+  }
+
+  // Returns whether a task has failed. Throws Error once repetitions are futile.
+  bool record_failures(const TaskOutcomes& outcomes) {
+    std::string store_failure;
+    for (const auto& [worker, outcome] : outcomes) {
+      const pb::TaskFailure& failure = outcome.report.failure();
+      if (get_export_result(outcome).objects().is_store_unavailable()) {
+        store_failure = attribute_error(worker, failure.error().message());
+        failed_workers_.insert(worker);
+      } else if (failure.is_loss() && !lost_workers_.insert(worker).second) {
+        // It keeps crashing.
+        failed_workers_.insert(worker);
+      }
+    }
+    if (!store_failure.empty() &&
+        (++store_failure_count_ == kMaxStoreFailureCount || failed_workers_.contains(list_participants().front()))) {
+      throw Error(ErrorCode::kFailed, "{}", store_failure);
+    }
+    return record_read_failures(context_, retries_, outcomes);
+  }
+
+  void run_on_one_worker(pb::ExportTask::Step step, Continuation on_success) {
+    context_.set_phase(pb::ExportTask::Step_Name(step));
+    const std::string worker = list_participants().front();
+    TaskSpecs specs;
+    pb::ExportTask& task = add_task(specs, worker, step);
+    if (step == pb::ExportTask::inspect) *task.mutable_cleanups() = registry_.list_cleanups(worker);
+    if (step == pb::ExportTask::publish) *task.mutable_marker() = marker_;
+    tasks_.run(std::move(specs), [this, worker, step, on_success](const TaskOutcomes& outcomes) {
+      const TaskOutcome& outcome = outcomes.at(worker);
+      registry_.record_cleanups(worker, outcome.spec.export_(), get_export_result(outcome));
+      if (record_failures(outcomes)) return run_on_one_worker(step, on_success);
+      (this->*on_success)(get_export_result(outcome).objects());
+    });
+  }
+
+  // Ends the job if an attempt of it has exported the same records, and the store has all of those and no others.
+  bool try_keep_export(const pb::ObjectExportResult& found, bool is_own) {
+    const pb::ExportMarker::Store& store = found.marker().store();
+    const bool is_current = is_own && found.is_intact() && has_requested_encoding(found.marker(), request_) &&
+                            (!dataset_ || store.dataset_id() == dataset_->header().dataset_id());
+    // The previous leader may have been lost between _SUCCESS and the commit.
+    const bool is_same_attempt = store.job_key() == context_.get_job_id();
+    const bool may_keep =
+        record_.may_keep_result() || (record_.status().request().retry_failed() && !request_.replace());
+    if (is_current && (is_same_attempt || may_keep)) {
+      marker_ = found.marker();
+      is_same_attempt ? context_.succeed() : context_.keep_result();
+      return true;
+    }
+    if (!dataset_) fail_export_check(context_, cluster_, record_);
+    if (record_.may_keep_result())
+      context_.record_outdated_result("its exported records are missing, modified or not those of its input");
+    return false;
+  }
+
+  void check_prefix(const pb::ObjectExportResult& found) {
+    const pb::ExportMarker& marker = found.marker();
+    const bool is_own = found.has_marker() && marker.requested_job_id() == context_.get_requested_job_id() &&
+                        marker.store().client() == record_.status().owner();
+    if (try_keep_export(found, is_own)) return;
+    if (!request_.replace()) {
+      if (found.has_marker() && !(is_own && record_.status().request().retry_failed())) {
+        throw RefusedError("{} already holds a completed export; --replace replaces it", task_.directory());
+      }
+      if (std::ranges::count(found.generation_ids(), marker.store().generation_id()) < found.generation_ids_size()) {
+        throw RefusedError("{} holds objects of an export that no _SUCCESS lists; --replace deletes them",
+                           task_.directory());
+      }
+    }
+    task_.mutable_objects()->set_marker_etag(found.marker_etag());
+    *task_.mutable_objects()->mutable_generation()->mutable_replaced_ids() = found.generation_ids();
+    run_on_one_worker(pb::ExportTask::prepare, &ObjectExportJob::commit_attempt);
+  }
+
+  void commit_attempt(const pb::ObjectExportResult& prepared) {
+    pb::ObjectExportTask& objects = *task_.mutable_objects();
+    objects.set_generation_id(context_.generate_id());
+    objects.mutable_generation()->set_marker_upload_id(prepared.marker_upload_id());
+    generation_.set_id(objects.generation_id());
+    generation_.set_directory(request_.directory());
+    generation_.add_paths(task_.directory());
+    *generation_.mutable_objects() = objects.generation();
+    generation_.set_attempt(registry_.commit_attempt(context_.get_job_id(), generation_));
+    write_sections(list_sections(*dataset_, context_.get_workers()));
+  }
+
+  void write_sections(std::vector<pb::Section> sections) {
+    context_.set_phase("write");
+    const std::vector<std::string> writers = list_participants();
+    TaskSpecs specs;
+    for (const auto& [worker, assigned] :
+         assign_sections(dataset_, std::move(sections), context_.get_workers(), {writers.begin(), writers.end()})) {
+      pb::ExportTask& task = add_task(specs, worker, pb::ExportTask::write);
+      set_export_encoding(request_, dataset_->header(), task);
+      add_sections(specs.at(worker), *task.mutable_sections(), assigned, context_.get_workers());
+    }
+    tasks_.run(std::move(specs), std::bind_front(&ObjectExportJob::record_uploads, this));
+  }
+
+  void record_uploads(const TaskOutcomes& outcomes) {
+    std::vector<pb::Section> unwritten;
+    for (const auto& [worker, outcome] : outcomes) {
+      const auto& sections = outcome.spec.export_().sections();
+      if (!outcome.has_succeeded()) {
+        unwritten.insert(unwritten.end(), sections.begin(), sections.end());
+        continue;
+      }
+      totals_.add_result(outcome.report.dataset_result());
+      for (const pb::ObjectUpload& upload : get_export_result(outcome).objects().uploads())
+        uploads_[upload.object().name()] = upload;
+    }
+    if (!record_failures(outcomes)) return check_uploads();
+    if (context_.try_wait_for_input()) return;
+    // A worker may have returned with other disk indexes, and what must be rebuilt is divided among the workers.
+    dataset_ = context_.get_input(request_.name());
+    std::ranges::sort(unwritten, {}, &pb::Section::index);
+    write_sections(intersect_sections(list_sections(*dataset_, context_.get_workers()), unwritten));
+  }
+
+  // Throws ProofError if the uploaded records are not the dataset's.
+  void check_uploads() {
+    marker_ = totals_.make_marker(record_, dataset_->header(), generation_.attempt());
+    if (marker_.file_count() != uploads_.size()) {
+      throw ProofError("the export has file_count={}, but {} names", marker_.file_count(), uploads_.size());
+    }
+    pb::ExportMarker::Store& store = *marker_.mutable_store();
+    store.set_generation_id(generation_.id());
+    store.set_dataset_id(dataset_->header().dataset_id());
+    store.set_client(record_.status().owner());
+    store.set_job_key(context_.get_job_id());
+    for (const auto& [name, upload] : uploads_) *store.add_objects() = upload.object();
+    if (task_.objects().marker_etag().empty() && generation_.objects().replaced_ids().empty())
+      return complete_uploads({});
+    run_on_one_worker(pb::ExportTask::remove, &ObjectExportJob::complete_uploads);
+  }
+
+  void complete_uploads(const pb::ObjectExportResult& /*removal*/) {
+    context_.set_phase("seal");
+    const std::vector<std::string> workers = list_participants();
+    TaskSpecs specs;
+    std::size_t index = 0;
+    for (const auto& [name, upload] : uploads_) {
+      const std::string& worker = workers[index++ % workers.size()];
+      if (!specs.contains(worker)) add_task(specs, worker, pb::ExportTask::seal);
+      *specs.at(worker).mutable_export_()->mutable_objects()->add_uploads() = upload;
+    }
+    tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) {
+      if (record_failures(outcomes)) return complete_uploads({});
+      run_on_one_worker(pb::ExportTask::publish, &ObjectExportJob::commit_generation);
+    });
+  }
+
+  void commit_generation(const pb::ObjectExportResult& /*publication*/) {
+    registry_.stage_publication(generation_);
+    context_.succeed();
+  }
+
+  JobContext& context_;
+  ClusterState& cluster_;
+  ExportRegistry& registry_ = cluster_.exports;
+  const pb::JobRecord& record_;
+  const pb::ExportRequest request_ = record_.status().request().export_();
+  // Null if the job only checks an earlier export.
+  ManifestPointer dataset_;
+  TaskGroup tasks_;
+  RetryBudget retries_;
+  int store_failure_count_ = 0;
+  std::set<std::string> lost_workers_;
+  std::set<std::string> failed_workers_;
+  // What all tasks have in common.
+  pb::ExportTask task_;
+  pb::ExportGeneration generation_;
+  ExportTotals totals_;
+  // By name, which is the record order.
+  std::map<std::string, pb::ObjectUpload> uploads_;
+  pb::ExportMarker marker_;
+};
+
+}  // namespace
+
+std::unique_ptr<Job> create_object_export_job(JobContext& context, ClusterState& cluster, const pb::JobRecord& record) {
+  return std::make_unique<ObjectExportJob>(context, cluster, record);
+}
+
+}  // namespace pipesort::coordinator

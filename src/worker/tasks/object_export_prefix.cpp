@@ -1,0 +1,210 @@
+#include "worker/tasks/object_export_prefix.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "storage/files/export_file_name.h"
+#include "util/concurrency/parallel.h"
+#include "util/json.h"
+#include "util/random_id.h"
+#include "util/utf8.h"
+#include "worker/tasks/export_marker.h"
+#include "worker/tasks/object_export_writer.h"
+#include "worker/tasks/object_store.h"
+
+namespace pipesort::worker {
+namespace {
+
+// These steps run without a memory budget, so they keep few connections.
+constexpr std::size_t kMetadataRequestCount = 8;
+// All workers clean up a generation at the same time. Each takes a random sample of this size from what remains, and
+// then lists again, so that they seldom repeat each other's requests.
+constexpr std::size_t kRemovalBatchSize = 256;
+
+// Calls `remove` for the elements of `list_remaining()`, until that has none that have not been passed to it.
+template <typename Element>
+void remove_in_random_batches(const std::function<std::map<std::string, Element>()>& list_remaining,
+                              const std::function<void(const Element&, const std::stop_token&)>& remove,
+                              const std::stop_token& stop) {
+  std::mt19937_64 random(generate_random_id());
+  std::set<std::string> removed_keys;
+  while (true) {
+    std::map<std::string, Element> remaining = list_remaining();
+    std::erase_if(remaining, [&](const auto& entry) { return removed_keys.contains(entry.first); });
+    std::vector<std::pair<std::string, Element>> batch;
+    std::sample(remaining.begin(), remaining.end(), std::back_inserter(batch),
+                std::max(kRemovalBatchSize, removed_keys.size()), random);
+    std::ranges::shuffle(batch, random);
+    run_in_parallel(
+        batch.size(), kMetadataRequestCount,
+        [&](std::size_t index, const std::stop_token& thread_stop) { remove(batch[index].second, thread_stop); }, stop);
+    if (batch.size() == remaining.size()) return;
+    for (const auto& entry : batch) removed_keys.insert(entry.first);
+  }
+}
+
+}  // namespace
+
+std::optional<pb::ExportMarker> parse_object_marker(const std::string& contents) {
+  try {
+    auto marker = parse_json<pb::ExportMarker>(contents, UnknownFields::kIgnore);
+    return marker.has_store() ? std::optional(std::move(marker)) : std::nullopt;
+  } catch (const InvalidInputError&) {
+    return std::nullopt;
+  }
+}
+
+bool has_marker_objects(const pb::ExportMarker& marker, const std::map<std::string, net::ObjectVersion>& objects) {
+  return std::cmp_equal(objects.size(), marker.store().objects_size()) &&
+         std::ranges::all_of(marker.store().objects(), [&](const pb::ExportMarker::Object& expected) {
+           const auto entry = objects.find(expected.name());
+           return entry != objects.end() && entry->second.size == expected.size() &&
+                  entry->second.etag == expected.etag();
+         });
+}
+
+net::ObjectUrl ObjectExportPrefix::get_marker_url() const { return prefix_.append(kCompleteMarkerName); }
+
+std::uint64_t ObjectExportPrefix::read_published_id() const {
+  const std::optional<net::SmallObject> object = client_.read_small_object(get_marker_url(), stop_);
+  const std::optional<pb::ExportMarker> marker = object ? parse_object_marker(object->contents) : std::nullopt;
+  return marker ? marker->store().generation_id() : 0;
+}
+
+std::map<std::string, net::ObjectVersion> ObjectExportPrefix::list_exported_objects() const {
+  std::map<std::string, net::ObjectVersion> objects;
+  const auto add_object = [&](net::ObjectVersion object) {
+    const std::string name = get_name(object.url);
+    // A console shows an empty object with the key of the prefix as a directory.
+    if ((name.empty() && object.size == 0) || name == kCompleteMarkerName) return;
+    if (!storage::find_object_generation_id(name)) {
+      throw RefusedError("{} holds the object {:?}, which no export has written; name an empty prefix",
+                         prefix_.format(), replace_invalid_utf8(name));
+    }
+    objects[name] = std::move(object);
+  };
+  client_.list_objects(prefix_, add_object, stop_);
+  return objects;
+}
+
+pb::ObjectExportResult ObjectExportPrefix::inspect() const {
+  const std::map<std::string, net::ObjectVersion> objects = list_exported_objects();
+  pb::ObjectExportResult result;
+  std::set<std::uint64_t> generation_ids;
+  for (const auto& entry : objects) generation_ids.insert(storage::find_object_generation_id(entry.first).value_or(0));
+  result.mutable_generation_ids()->Assign(generation_ids.begin(), generation_ids.end());
+  const std::optional<net::SmallObject> object = client_.read_small_object(get_marker_url(), stop_);
+  if (!object) return result;
+  std::optional<pb::ExportMarker> marker = parse_object_marker(object->contents);
+  if (!marker)
+    throw RefusedError("{} is the marker of another program; name an empty prefix", get_marker_url().format());
+  result.set_is_intact(has_marker_objects(*marker, objects));
+  result.set_marker_etag(object->etag);
+  marker->mutable_store()->clear_objects();
+  *result.mutable_marker() = *std::move(marker);
+  return result;
+}
+
+std::string ObjectExportPrefix::start_marker_upload() const {
+  return client_.create_upload(get_marker_url(), stop_).id;
+}
+
+void ObjectExportPrefix::remove_replaced_export(const pb::ObjectExportTask& task) const {
+  // A store may ignore the condition of the deletion.
+  const std::optional<net::SmallObject> marker = client_.read_small_object(get_marker_url(), stop_);
+  if (marker && marker->etag == task.marker_etag()) client_.delete_object(get_marker_url(), marker->etag, stop_);
+  if (client_.read_small_object(get_marker_url(), stop_)) {
+    throw RefusedError("{} has been written during the job, or cannot be deleted", get_marker_url().format());
+  }
+  delete_unpublished_objects({task.generation().replaced_ids().begin(), task.generation().replaced_ids().end()});
+}
+
+void ObjectExportPrefix::complete_uploads(const pb::ObjectExportTask& task) const {
+  const auto complete_upload = [&](std::size_t index, const std::stop_token& stop) {
+    const pb::ObjectUpload& expected = task.uploads(static_cast<int>(index));
+    const net::MultipartUpload upload{prefix_.append(expected.object().name()), expected.upload_id()};
+    // An earlier task may have completed it. The step publish notices a missing object.
+    const std::optional<std::vector<std::string>> etags = client_.list_parts(upload, stop);
+    if (!etags || etags->empty()) return;
+    if (compute_part_fingerprint(*etags) != expected.part_fingerprint()) {
+      throw CorruptionError("the store has other parts of {} than those that it has confirmed", upload.url.format());
+    }
+    client_.try_complete_upload(upload, *etags, stop);
+  };
+  run_in_parallel(task.uploads_size(), kMetadataRequestCount, complete_upload, stop_);
+}
+
+void ObjectExportPrefix::write_marker(const net::MultipartUpload& upload, pb::ExportMarker marker) const {
+  const std::map<std::string, net::ObjectVersion> objects = list_exported_objects();
+  for (pb::ExportMarker::Object& object : *marker.mutable_store()->mutable_objects()) {
+    const auto entry = objects.find(object.name());
+    if (entry == objects.end() || entry->second.size != object.size()) {
+      throw Error(ErrorCode::kFailed, "the store lacks object {} with size={}, whose parts it has confirmed",
+                  prefix_.append(object.name()).format(), object.size());
+    }
+    object.set_etag(entry->second.etag);
+  }
+  if (!has_marker_objects(marker, objects)) {
+    throw RefusedError("{} has received the objects of another export during the job", prefix_.format());
+  }
+  const std::string text = format_json(marker) + "\n";
+  try {
+    client_.try_complete_upload(upload, {client_.upload_part(upload, 0, std::as_bytes(std::span(text)), stop_)}, stop_);
+  } catch (const net::StoreRefusalError& error) {
+    if (!error.is_missing_upload()) throw;
+  }
+}
+
+void ObjectExportPrefix::publish(const pb::ObjectExportTask& task, pb::ExportMarker marker) const {
+  abort_uploads(task.generation_id());
+  if (read_published_id() != task.generation_id()) {
+    write_marker({get_marker_url(), task.generation().marker_upload_id()}, std::move(marker));
+    if (read_published_id() != task.generation_id()) {
+      throw RefusedError("another program has written {}, or aborted its upload", get_marker_url().format());
+    }
+  }
+  // An attempt that has ended in its step prepare has left one.
+  for (const net::MultipartUpload& upload : client_.list_uploads(get_marker_url(), stop_)) {
+    if (upload.url == get_marker_url()) client_.try_abort_upload(upload, stop_);
+  }
+}
+
+void ObjectExportPrefix::clean_generation(const pb::ExportGeneration& generation) const {
+  // From here on, no task can publish the generation, or add an object to it.
+  client_.try_abort_upload({get_marker_url(), generation.objects().marker_upload_id()}, stop_);
+  abort_uploads(generation.id());
+  std::set<std::uint64_t> ids(generation.objects().replaced_ids().begin(), generation.objects().replaced_ids().end());
+  ids.insert(generation.id());
+  delete_unpublished_objects(std::move(ids));
+}
+
+void ObjectExportPrefix::abort_uploads(std::uint64_t generation_id) const {
+  const auto list_uploads = [&] {
+    std::map<std::string, net::MultipartUpload> uploads;
+    for (const net::MultipartUpload& upload : client_.list_uploads(prefix_, stop_)) {
+      if (storage::find_object_generation_id(get_name(upload.url)) == generation_id) uploads[upload.id] = upload;
+    }
+    return uploads;
+  };
+  remove_in_random_batches<net::MultipartUpload>(list_uploads,
+                                                 std::bind_front(&net::S3Client::try_abort_upload, &client_), stop_);
+}
+
+void ObjectExportPrefix::delete_unpublished_objects(std::set<std::uint64_t> generation_ids) const {
+  generation_ids.erase(read_published_id());
+  const auto list_objects = [&] {
+    std::map<std::string, net::ObjectUrl> urls;
+    const auto add_object = [&](const net::ObjectVersion& object) {
+      const std::optional<std::uint64_t> id = storage::find_object_generation_id(get_name(object.url));
+      if (id && generation_ids.contains(*id)) urls[object.url.key] = object.url;
+    };
+    client_.list_objects(prefix_, add_object, stop_);
+    return urls;
+  };
+  remove_in_random_batches<net::ObjectUrl>(
+      list_objects,
+      [this](const net::ObjectUrl& url, const std::stop_token& stop) { client_.delete_object(url, /*etag=*/"", stop); },
+      stop_);
+}
+
+}  // namespace pipesort::worker

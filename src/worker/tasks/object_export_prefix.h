@@ -1,0 +1,55 @@
+#pragma once
+
+#include <set>
+
+#include "net/s3/s3_client.h"
+#include "proto/export.pb.h"
+
+namespace pipesort::worker {
+
+// Returns the marker with `contents`, or nothing if it is not that of an export to an object store.
+std::optional<pb::ExportMarker> parse_object_marker(const std::string& contents);
+
+// Returns whether `objects`, by name, are exactly those of `marker`.
+bool has_marker_objects(const pb::ExportMarker& marker, const std::map<std::string, net::ObjectVersion>& objects);
+
+// The objects of the exports below one prefix. Each operation can be repeated, also by a stale task, because it names
+// objects and uploads by their IDs. See journal/object-storage.md. Methods throw as those of S3Client do.
+class ObjectExportPrefix {
+ public:
+  // `client` must outlive the object. `prefix` is a directory prefix.
+  ObjectExportPrefix(net::S3Client& client, net::ObjectUrl prefix, std::stop_token stop)
+      : client_(client), prefix_(std::move(prefix)), stop_(std::move(stop)) {}
+
+  // Throws RefusedError if the prefix has an object that no export has written.
+  pb::ObjectExportResult inspect() const;
+  // Returns the ID of a new upload of _SUCCESS.
+  std::string start_marker_upload() const;
+  // Deletes the marker with `task.marker_etag`, and then the objects of the replaced generations.
+  void remove_replaced_export(const pb::ObjectExportTask& task) const;
+  // Makes the objects of `task.uploads` visible. Throws CorruptionError if the store has other parts.
+  void complete_uploads(const pb::ObjectExportTask& task) const;
+  // Writes `marker` if the prefix has exactly its objects, and aborts the uploads that lost workers have left.
+  void publish(const pb::ObjectExportTask& task, pb::ExportMarker marker) const;
+  // Aborts the uploads of an abandoned generation. Deletes its objects, and those that it was replacing, unless
+  // _SUCCESS names them.
+  void clean_generation(const pb::ExportGeneration& generation) const;
+
+ private:
+  net::ObjectUrl get_marker_url() const;
+  std::string get_name(const net::ObjectUrl& url) const { return url.key.substr(prefix_.key.size()); }
+  // Returns the ID in _SUCCESS, or zero.
+  std::uint64_t read_published_id() const;
+  // By name, without _SUCCESS. Throws RefusedError for a foreign object.
+  std::map<std::string, net::ObjectVersion> list_exported_objects() const;
+  void write_marker(const net::MultipartUpload& upload, pb::ExportMarker marker) const;
+  void abort_uploads(std::uint64_t generation_id) const;
+  // Deletes the objects of these generations, except those that _SUCCESS names.
+  void delete_unpublished_objects(std::set<std::uint64_t> generation_ids) const;
+
+  net::S3Client& client_;
+  const net::ObjectUrl prefix_;
+  const std::stop_token stop_;
+};
+
+}  // namespace pipesort::worker
