@@ -54,6 +54,8 @@ option(CMAKE_UNITY_BUILD "Compile source files in batches" ON)
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 12)
 # <linux/tcp.h> conflicts with the <netinet/tcp.h> of Asio.
 set_source_files_properties(src/net/transport/transfer_sampler.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+# A macro of <intel-ipsec-mb.h> renames SHA1() of OpenSSL.
+set_source_files_properties(src/net/security/aes_gcm.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 # GCC takes the files of a batch for headers, and so reports subobject-linkage for their anonymous namespaces.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-subobject-linkage -Werror)
 include_directories(src)

@@ -1,0 +1,218 @@
+"""An export is complete or absent, whatever fails in the store or in the cluster."""
+
+import itertools
+import threading
+
+import pytest
+
+from harness.api import wait_for_leader
+from harness.object_store import ROOT, Bucket, RequestGate
+from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_REFUSED
+from harness.records import assert_same_records, make_records, sort_records
+from harness.waiting import wait_until
+from s3_mock import MockStore, Response, make_error, store_bytes
+
+RECORDS = make_records(60_000)
+EXPORT = ["export", "data", f"{ROOT}/night", "--job-id", "job", "--retry-failed"]
+
+
+@pytest.fixture
+def bucket(store):
+    return Bucket(store.endpoint)
+
+
+@pytest.fixture
+def cluster(start_s3_cluster):
+    cluster = start_s3_cluster(coordinators=2)
+    cluster.put_bytes("data", RECORDS)
+    return cluster
+
+
+def assert_complete_export(bucket, expected_records=RECORDS):
+    assert_same_records(b"".join(bucket.read_export("night")), expected_records)
+    wait_until(lambda: not bucket.has_uploads("night/"), "no upload remains")
+
+
+def select_requests(operation, name="part-"):
+    return lambda request: request.operation == operation and request.key.startswith(f"night/{name}")
+
+
+def test_no_object_appears_before_all_parts_and_the_marker_comes_last(cluster, store, bucket):
+    cluster.run(*EXPORT)
+    changes = [(operation, key) for operation, key in store.history if operation in ("upload_part", "complete")]
+    assert changes[-2:] == [("upload_part", "night/_SUCCESS"), ("complete", "night/_SUCCESS")]
+    assert [operation for operation, _ in itertools.groupby(change[0] for change in changes[:-2])] == [
+        "upload_part",
+        "complete",
+    ]
+    assert_complete_export(bucket)
+
+
+def corrupt_body(store, request):
+    request.body = request.body[:-1] + b"\0\1" if request.body else b""
+    return store.carry_out(request)
+
+
+def drop_response(store, request):
+    store.carry_out(request)
+    return Response(cut_size=-1)
+
+
+def truncate_listing(store, request):
+    response = store.carry_out(request)
+    if request.operation.startswith("list_"):
+        response.body = response.body[:-10]
+    return response
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        lambda store, request: make_error(503, "SlowDown"),
+        lambda store, request: make_error(200, "InternalError"),
+        corrupt_body,
+        drop_response,
+        truncate_listing,
+    ],
+    ids=["throttling", "error_in_200", "corrupt_body", "dropped_response", "truncated_listing"],
+)
+def test_transient_fault_of_each_request_is_retried(cluster, store, bucket, fault):
+    cluster.run("export", "data", f"{ROOT}/night")
+    attempt_counts = {}
+
+    def fail_two_of_three_attempts(request):
+        counter = attempt_counts.setdefault((request.method, request.key, request.format_query()), itertools.count())
+        return fault(store, request) if next(counter) % 3 < 2 else store.carry_out(request)
+
+    store.intercept = fail_two_of_three_attempts
+    status = cluster.run_json(*EXPORT, "--replace")
+    store.intercept = store.carry_out
+    assert "task_retried" not in status["counters"]
+    assert bucket.read_marker("night")["job_id"] == "job"
+    assert_complete_export(bucket)
+
+
+@pytest.mark.parametrize(
+    "operation, response",
+    [
+        ("upload_part", make_error(403, "AccessDenied")),
+        ("upload_part", make_error(503, "SlowDown")),
+        ("complete", make_error(200, "InvalidPart")),
+    ],
+)
+def test_failed_export_leaves_nothing(start_s3_cluster, store, bucket, operation, response):
+    cluster = start_s3_cluster(nodes=2, failure_timeout="1s")
+    cluster.put_bytes("data", RECORDS)
+    counter = itertools.count()
+    is_selected = select_requests(operation)
+    store.intercept = lambda request: response if is_selected(request) and next(counter) else store.carry_out(request)
+    assert f"status={response.status}" in cluster.run(*EXPORT, expected_exit_code=EXIT_FAILED).stderr
+    bucket.wait_until_empty("night/")
+    store.intercept = store.carry_out
+    cluster.run(*EXPORT)
+    assert_complete_export(bucket)
+
+
+def test_failed_replacement_keeps_the_old_export(cluster, store, bucket):
+    cluster.run("export", "data", f"{ROOT}/night")
+    old_objects = dict(store.objects)
+    is_selected = select_requests("upload_part")
+    store.intercept = lambda request: make_error(403, "Denied") if is_selected(request) else store.carry_out(request)
+    cluster.run(*EXPORT, "--replace", expected_exit_code=EXIT_FAILED)
+    assert_complete_export(bucket)
+    assert store.objects == old_objects
+
+
+@pytest.mark.parametrize("operation", ["upload_part", "complete"])
+def test_store_that_loses_confirmed_data_gets_no_marker(cluster, store, bucket, operation):
+    def lose_data(request):
+        response = store.carry_out(request)
+        if select_requests(operation)(request) and response.status == 200:
+            if operation == "complete":
+                store.objects[request.key] = store_bytes(b"short")
+            else:
+                store.uploads[request.key, request.query["uploadId"]][1] = store_bytes(bytes(len(request.body)))
+        return response
+
+    store.intercept = lose_data
+    assert "has confirmed" in cluster.run(*EXPORT, expected_exit_code=EXIT_FAILED).stderr
+    bucket.wait_until_empty("night/")
+
+
+def test_object_that_appears_during_the_job_prevents_the_marker(cluster, store, bucket):
+    gate = RequestGate(store, select_requests("upload_part"))
+    export = cluster.spawn(*EXPORT)
+    gate.wait_for_request()
+    bucket.put("night/notes.txt", b"notes")
+    gate.open()
+    export.wait(EXIT_REFUSED)
+    wait_until(lambda: bucket.list_names("night/") == ["notes.txt"], "only the user's object remains")
+
+
+@pytest.mark.parametrize("operation, name", [("upload_part", "part-"), ("complete", "part-"), ("complete", "_SUCCESS")])
+def test_request_that_arrives_after_a_cancellation_has_no_effect(cluster, store, bucket, operation, name):
+    gate = RequestGate(store, select_requests(operation, name))
+    export = cluster.spawn(*EXPORT)
+    late_request = gate.wait_for_request()
+    cluster.run("cancel", "job")
+    export.wait(EXIT_CANCELLED)
+    bucket.wait_until_empty("night/")
+    assert store.carry_out(late_request).status == 404
+    gate.open()
+
+
+@pytest.mark.parametrize("operation, name", [("upload_part", "part-"), ("complete", "part-"), ("complete", "_SUCCESS")])
+def test_export_survives_a_lost_worker(start_s3_cluster, store, bucket, operation, name):
+    cluster = start_s3_cluster(nodes=5)
+    cluster.put_bytes("input", RECORDS)
+    cluster.run("sort", "input", "data", "--parity")
+    gate = RequestGate(store, select_requests(operation, name))
+    export = cluster.spawn(*EXPORT, "--json")
+    gate.wait_for_request()
+    cluster.kill_workers_and_wait(0)
+    gate.open()
+    assert export.wait().parse_json()["counters"]["task_retried"] >= 1
+    assert_complete_export(bucket, sort_records(RECORDS))
+    assert store.history.count(("create_upload", "night/_SUCCESS")) == 1
+
+
+@pytest.mark.parametrize(
+    "operation, name, has_taken_effect",
+    [
+        ("upload_part", "part-", False),
+        ("delete", "_SUCCESS", True),
+        ("complete", "part-", True),
+        ("complete", "_SUCCESS", False),
+        ("complete", "_SUCCESS", True),
+    ],
+)
+def test_export_survives_a_failover(cluster, store, bucket, operation, name, has_taken_effect):
+    cluster.put_bytes("data", make_records(1000, seed=1), "--replace")
+    cluster.run(*EXPORT)
+    cluster.put_bytes("data", RECORDS, "--replace")
+    has_failed_over = threading.Event()
+    is_selected = select_requests(operation, name)
+    gate = RequestGate(store, lambda request: is_selected(request) and not has_failed_over.is_set(), has_taken_effect)
+    export = cluster.spawn(*EXPORT)
+    gate.wait_for_request()
+    cluster.kill("coordinator", wait_for_leader(cluster))
+    has_failed_over.set()
+    export.wait()
+    objects = dict(store.objects)
+    for late_request in [] if has_taken_effect else gate.held_requests:
+        assert store.carry_out(late_request).status == 404
+    gate.open()
+    assert_complete_export(bucket)
+    assert store.objects == objects
+
+
+def test_others_write_for_a_worker_that_cannot_reach_the_store(start_s3_cluster, store, bucket):
+    cluster = start_s3_cluster(failure_timeout="1s")
+    cluster.put_bytes("data", RECORDS)
+    with MockStore() as failing_store:
+        failing_store.intercept = lambda request: Response(cut_size=-1)
+        cluster.configure("worker", 1, s3_endpoint=failing_store.endpoint)
+        cluster.restart("worker", 1)
+        cluster.run(*EXPORT)
+        assert failing_store.history
+    assert_complete_export(bucket)
