@@ -37,7 +37,9 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(highway REQUIRED IMPORTED_TARGET libhwy-contrib libhwy)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
-pkg_check_modules(s3 REQUIRED IMPORTED_TARGET libcurl pugixml)
+pkg_check_modules(pugixml REQUIRED IMPORTED_TARGET pugixml)
+# Only its headers are used: src/net/s3/curl_library.cpp loads it on demand.
+pkg_check_modules(curl REQUIRED libcurl>=7.85)
 pkg_check_modules(fuse REQUIRED IMPORTED_TARGET fuse3)
 pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
 
@@ -101,7 +103,7 @@ add_layer(util pipesort_proto spdlog::spdlog Threads::Threads PkgConfig::toml Pk
 add_layer(io pipesort_util)
 add_layer(record pipesort_io PkgConfig::zstd taocpp::pegtl ZLIB::ZLIB)
 add_layer(sort pipesort_record pipesort_io PkgConfig::highway)
-add_layer(net pipesort_io OpenSSL::SSL PkgConfig::s3)
+add_layer(net pipesort_io OpenSSL::SSL PkgConfig::pugixml ${CMAKE_DL_LIBS})
 # Asio 1.22 picks its allocator by a macro that depends on include order, so files could mix new with free.
 target_compile_definitions(pipesort_net PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)

@@ -24,7 +24,9 @@ install_license() {
 install -D --strip "$binary" "$root/bin/pipesort"
 install -t "$root/bin" /usr/bin/{etcd,etcdctl} "$repository/packaging/pipesort-etcdctl"
 install_license etcd-server
-for library in $(ldd "$binary" | awk '$2 == "=>" { print $3 }'); do
+# A worker loads libcurl when it first uses an object store.
+libcurl=$(gcc -print-file-name=libcurl.so.4)
+for library in "$libcurl" $(ldd "$binary" "$libcurl" | awk '$2 == "=>" { print $3 }' | sort --unique); do
   package=$(find_package "$library")
   [[ $package != libc6 && $package != libgcc-s1 ]] || continue
   install -D -m 644 "$library" "$root/lib/$(basename "$library")"

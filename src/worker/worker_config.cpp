@@ -99,7 +99,11 @@ std::vector<io::DiskOptions> load_disks(const ConfigTable& table, const ConfigTa
 
 std::uint64_t get_plannable_memory_bytes(const WorkerConfig& config) {
   constexpr std::uint64_t kDiskOverheadBytes = kMiB;
-  const std::uint64_t overhead_bytes = subtract_saturating(config.disks.size(), kCoveredDiskCount) * kDiskOverheadBytes;
+  // libcurl and its libraries, and the connections of the steps that have no memory budget.
+  constexpr std::uint64_t kObjectStoreOverheadBytes = 12 * kMiB;
+  const std::uint64_t overhead_bytes =
+      subtract_saturating(config.disks.size(), kCoveredDiskCount) * kDiskOverheadBytes +
+      (config.s3 ? kObjectStoreOverheadBytes : 0);
   return config.memory_bytes - std::min(overhead_bytes, config.memory_bytes - plan::kMinWorkerMemoryBytes);
 }
 

@@ -40,8 +40,8 @@ struct WorkerConfig {
   std::string log_level;
 };
 
-// Returns config.memory_bytes without what the threads and lookup reserves of more than four disks take. The planner's
-// allowance for the process covers only four.
+// Returns config.memory_bytes without what the threads and lookup reserves of more than four disks take, and the
+// client of an object store. The planner's allowance for the process covers neither.
 std::uint64_t get_plannable_memory_bytes(const WorkerConfig& config);
 
 // Throws InvalidInputError.

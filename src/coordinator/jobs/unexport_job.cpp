@@ -20,12 +20,12 @@ class UnexportJob final : public Job {
  public:
   UnexportJob(JobContext& context, ClusterState& cluster, const pb::JobRecord& record)
       : context_(context), cluster_(cluster), record_(record), tasks_(context) {
-    validate_worker_path("directory", request_.directory());
     if (net::is_object_url(request_.directory())) {
       throw InvalidInputError(
           "unexport does not apply to directory={}; delete its _SUCCESS and then its other objects in the store",
           request_.directory());
     }
+    validate_worker_path("directory", request_.directory());
     const double age_seconds = request_.older_than_seconds();
     if (std::isnan(age_seconds) || age_seconds < 0 || age_seconds > kMaxAgeSeconds) {
       throw InvalidInputError("older_than_seconds={}, expected 0 to {}", age_seconds, kMaxAgeSeconds);

@@ -1,12 +1,11 @@
 #include "net/s3/http_connection.h"
 
-#include <curl/curl.h>
-
 #include <algorithm>
 #include <array>
 #include <cmath>
 #include <cstring>
 
+#include "net/s3/curl_library.h"
 #include "util/concurrency/wait.h"
 #include "util/numeric.h"
 
@@ -40,7 +39,7 @@ std::size_t receive_response_header(const char* data, std::size_t /*unit*/, std:
 
 std::size_t receive_response_body(const char* data, std::size_t /*unit*/, std::size_t size, HttpTransfer* transfer) {
   HttpResponse& response = transfer->response;
-  curl_easy_getinfo(transfer->handle, CURLINFO_RESPONSE_CODE, &response.status);
+  load_curl().easy_getinfo(transfer->handle, CURLINFO_RESPONSE_CODE, &response.status);
   if (transfer->destination.empty() || response.status / 100 != 2) {
     response.body.append(data, size);
     return response.body.size() <= kMaxResponseBodyBytes ? size : 0;
@@ -59,16 +58,15 @@ int check_transfer_stop(HttpTransfer* transfer, curl_off_t, curl_off_t, curl_off
 
 template <typename Value>
 void set_curl_option(CURL* handle, CURLoption option, Value value) {
-  if (const CURLcode code = curl_easy_setopt(handle, option, value); code != CURLE_OK) {
+  if (const CURLcode code = load_curl().easy_setopt(handle, option, value); code != CURLE_OK) {
     throw Error(ErrorCode::kFailed, "libcurl refuses option={}: {}", static_cast<int>(option),
-                curl_easy_strerror(code));
+                load_curl().easy_strerror(code));
   }
 }
 
 CURL* create_curl_handle() {
-  static const CURLcode kInitialization = curl_global_init(CURL_GLOBAL_DEFAULT);
-  CURL* const handle = kInitialization == CURLE_OK ? curl_easy_init() : nullptr;
-  if (handle == nullptr) throw Error(ErrorCode::kFailed, "libcurl cannot be initialized");
+  CURL* const handle = load_curl().easy_init();
+  if (handle == nullptr) throw Error(ErrorCode::kFailed, "libcurl cannot create a handle");
   return handle;
 }
 
@@ -102,13 +100,13 @@ void set_transfer_callbacks(HttpTransfer& transfer) {
   set_curl_option(transfer.handle, CURLOPT_NOPROGRESS, 0L);
 }
 
-using CurlHeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+using CurlHeaderList = std::unique_ptr<curl_slist, void (*)(curl_slist*)>;
 
 CurlHeaderList make_header_list(const HttpFields& headers) {
   // Waiting for "100 Continue" would cost each upload a round trip.
-  CurlHeaderList list(curl_slist_append(nullptr, "Expect:"), curl_slist_free_all);
+  CurlHeaderList list(load_curl().slist_append(nullptr, "Expect:"), load_curl().slist_free_all);
   for (const auto& [name, value] : headers) {
-    if (!list || curl_slist_append(list.get(), fmt::format("{}: {}", name, value).c_str()) == nullptr)
+    if (!list || load_curl().slist_append(list.get(), fmt::format("{}: {}", name, value).c_str()) == nullptr)
       throw std::bad_alloc();
   }
   return list;
@@ -117,13 +115,13 @@ CurlHeaderList make_header_list(const HttpFields& headers) {
 }  // namespace
 
 HttpConnection::HttpConnection(const S3Settings& settings)
-    : settings_(settings), handle_(create_curl_handle(), curl_easy_cleanup) {}
+    : settings_(settings), handle_(create_curl_handle(), load_curl().easy_cleanup) {}
 
 HttpResponse HttpConnection::send(const S3Request& request, const HttpFields& headers, MutableBytes destination,
                                   Seconds stall_timeout, const std::stop_token& stop) {
   CURL* const handle = handle_.get();
   // A reset keeps the connection, and drops the pointers to this function's variables.
-  const std::unique_ptr<CURL, decltype(&curl_easy_reset)> reset_guard(handle, curl_easy_reset);
+  const std::unique_ptr<CURL, void (*)(CURL*)> reset_guard(handle, load_curl().easy_reset);
   HttpTransfer transfer{handle, destination, stop};
   const CurlHeaderList header_list = make_header_list(headers);
   std::array<char, CURL_ERROR_SIZE> error_text{};
@@ -138,11 +136,11 @@ HttpResponse HttpConnection::send(const S3Request& request, const HttpFields& he
     set_curl_option(handle, CURLOPT_POSTFIELDS,
                     request.body.empty() ? "" : reinterpret_cast<const char*>(request.body.data()));
   }
-  const CURLcode code = curl_easy_perform(handle);
+  const CURLcode code = load_curl().easy_perform(handle);
   throw_if_cancelled(stop);
-  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &transfer.response.status);
+  load_curl().easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &transfer.response.status);
   if (code == CURLE_OK || transfer.is_destination_exceeded) return std::move(transfer.response);
-  const char* const reason = error_text[0] != '\0' ? error_text.data() : curl_easy_strerror(code);
+  const char* const reason = error_text[0] != '\0' ? error_text.data() : load_curl().easy_strerror(code);
   if (code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CACERT_BADFILE) {
     throw Error(ErrorCode::kFailed, "cannot verify the certificate of s3_endpoint={}: {}; s3_ca_file names its CA",
                 settings_.endpoint.format(), reason);

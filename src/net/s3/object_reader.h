@@ -8,13 +8,18 @@
 
 namespace pipesort::net {
 
-// Reads consecutive bytes of one version of an object, with several ranged requests at a time. Not thread-safe.
+struct ObjectRange {
+  ObjectVersion object;
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+};
+
+// Reads the concatenation of ranges of objects, with several requests at a time. Not thread-safe.
 class ObjectReader {
  public:
-  // `client` must outlive the reader. Each request takes a buffer of `pool`, which other readers may share if it has a
-  // buffer for each of them. Destruction cancels the requests.
-  ObjectReader(S3Client& client, ObjectVersion object, std::uint64_t offset, std::uint64_t size,
-               std::shared_ptr<BufferPool> pool, std::size_t max_request_count);
+  // `client` must outlive the reader. Each buffer of `pool` takes one request. Destruction cancels the requests.
+  ObjectReader(S3Client& client, std::vector<ObjectRange> ranges, std::shared_ptr<BufferPool> pool)
+      : client_(client), ranges_(std::move(ranges)), pool_(std::move(pool)) {}
   ObjectReader(const ObjectReader&) = delete;
   ObjectReader& operator=(const ObjectReader&) = delete;
   ~ObjectReader() { stop_source_.request_stop(); }
@@ -23,14 +28,13 @@ class ObjectReader {
   std::size_t read(MutableBytes destination, const std::stop_token& stop);
 
  private:
-  void start_requests(const std::stop_token& stop);
+  void start_requests();
 
   S3Client& client_;
-  const ObjectVersion object_;
-  const std::uint64_t end_offset_;
+  // Each `begin` advances as requests start.
+  std::vector<ObjectRange> ranges_;
   const std::shared_ptr<BufferPool> pool_;
-  const std::size_t max_request_count_;
-  std::uint64_t next_offset_;
+  std::size_t range_index_ = 0;
   std::stop_source stop_source_;
   Buffer current_;
   Bytes unread_;

@@ -19,8 +19,10 @@ std::unique_ptr<net::S3Client> create_s3_client(const WorkerContext& context, ne
                                                 const net::ObjectUrl& url, RetryLimit limit) {
   const char* const setting = access == net::Access::kRead ? "s3_import_roots" : "s3_export_roots";
   if (!context.s3) {
-    throw InvalidInputError("{} needs s3_endpoint, s3_credentials_file and {} in the worker's configuration",
-                            url.format(), setting);
+    throw InvalidInputError(
+        "{} is a URL of an object store, which needs s3_endpoint, s3_credentials_file and {} in the worker's "
+        "configuration",
+        url.format(), setting);
   }
   if (!may_access_object(context, access, url)) {
     throw InvalidInputError("{} is not below the {} of the worker", url.format(), setting);

@@ -37,14 +37,14 @@ def test_csv_export_is_repeated_replaced_and_removed_like_a_plain_one(cluster, t
     generator = random.Random(5)
     columns = draw_columns(generator, 5)
     schema = write_schema(tmp_path / "schema.toml", columns)
-    cluster.put_bytes("data", b"".join(draw_rows(generator, columns, 3000)), "--schema", schema)
+    cluster.put_bytes("data", b"".join(draw_rows(generator, columns, 3000)), "--schema", schema, "--record-format", "binary")
     header, *expected_rows = parse_csv(cluster.get_bytes("data", "--format", "csv"))
     export = ["export", "data", "night", "--format", "csv", "--job-id", "csv", "--retry-failed"]
     cluster.run(*export)
     assert cluster.run_json(*export)["is_unchanged"]
     list_exported_files(list_export_directories(cluster))[0].write_bytes(b"")
     assert not cluster.run_json(*export)["is_unchanged"]
-    cluster.run(*export, "--compression", "zstd")
+    cluster.run("export", "data", "night", "--replace", "--format", "csv", "--compression", "zstd")
     files = read_files(cluster)
     assert all(name.endswith(".csv.zst") and parse_csv(data)[0] == header for name, data in files.items())
     assert [row for data in files.values() for row in parse_csv(data)[1:]] == expected_rows
