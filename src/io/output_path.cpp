@@ -98,8 +98,9 @@ void reject_url(const std::filesystem::path& path, std::string_view role) {
   const std::size_t scheme_size = text.find("://");
   if (scheme_size == std::string::npos || text.find('/') < scheme_size || is_accessible(*path.begin())) return;
   if (text.starts_with("s3://")) {
-    throw InvalidInputError("{} {} is a URL of an object store, which only the workers reach; use 'pipesort {}'", role,
-                            text, role == "input" ? "import NAME --parity --glob s3://..." : "export NAME s3://...");
+    throw InvalidInputError(
+        "{} {} is a URL, but this command takes local paths; workers reach an object store with 'pipesort {}'", role,
+        text, role == "input" ? "import NAME --parity --glob s3://..." : "export NAME s3://...");
   }
   throw InvalidInputError("{} {} is a URL, but this command takes local paths; use a pipe with - as the {}", role, text,
                           role);

@@ -15,11 +15,11 @@ from xml.etree import ElementTree
 import pytest
 
 from harness.cluster import use_memory_directory
-from harness.program import BINARY
+from harness.program import REPOSITORY
 from harness.waiting import wait_until
 from s3_mock import BUCKET, Credentials, Request
 
-WEED = BINARY.parent / "seaweedfs" / "bin" / "weed"
+WEED = REPOSITORY / "build" / "seaweedfs" / "bin" / "weed"
 ROOT = f"s3://{BUCKET}"
 GATE_TIMEOUT_SECONDS = 120
 
