@@ -37,7 +37,8 @@ def test_csv_export_is_repeated_replaced_and_removed_like_a_plain_one(cluster, t
     generator = random.Random(5)
     columns = draw_columns(generator, 5)
     schema = write_schema(tmp_path / "schema.toml", columns)
-    cluster.put_bytes("data", b"".join(draw_rows(generator, columns, 3000)), "--schema", schema, "--record-format", "binary")
+    records = b"".join(draw_rows(generator, columns, 3000))
+    cluster.put_bytes("data", records, "--schema", schema, "--record-format", "binary")
     header, *expected_rows = parse_csv(cluster.get_bytes("data", "--format", "csv"))
     export = ["export", "data", "night", "--format", "csv", "--job-id", "csv", "--retry-failed"]
     cluster.run(*export)

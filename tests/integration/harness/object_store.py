@@ -63,13 +63,13 @@ class Bucket:
     def list_names(self, prefix):
         """Returns the keys below `prefix`, without it."""
         keys = []
-        token = {}
+        query = {"list_type": "2", "prefix": prefix, "encoding_type": "url"}
         while True:
-            page = ElementTree.fromstring(self.call("GET", "", list_type="2", prefix=prefix, encoding_type="url", **token))
+            page = ElementTree.fromstring(self.call("GET", "", **query))
             keys += [unquote_plus(element.text) for element in page.findall("{*}Contents/{*}Key")]
             if page.findtext("{*}IsTruncated") == "false":
                 return sorted(key.removeprefix(prefix) for key in keys)
-            token = {"continuation_token": page.findtext("{*}NextContinuationToken")}
+            query["continuation_token"] = page.findtext("{*}NextContinuationToken")
 
     def has_uploads(self, prefix):
         return bool(ElementTree.fromstring(self.call("GET", "", uploads="", prefix=prefix)).findall("{*}Upload"))
@@ -128,7 +128,7 @@ def run_seaweedfs(log_directory):
     with ExitStack() as stack:
         directory = stack.enter_context(use_memory_directory(log_directory))
         (directory / "data").mkdir()
-        names = [f"{service}.port{suffix}" for service in ("s3", "master", "volume", "filer") for suffix in ("", ".grpc")]
+        names = [f"{name}.port{suffix}" for name in ("s3", "master", "volume", "filer") for suffix in ("", ".grpc")]
         ports = [stack.enter_context(reserved).getsockname()[1] for reserved in reserve_ports(len(names))]
         keys = {"accessKey": Credentials().access_key_id, "secretKey": Credentials().secret_access_key}
         identity = {"name": "pipesort", "credentials": [keys], "actions": ["Admin", "Read", "Write", "List"]}

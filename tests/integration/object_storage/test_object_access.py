@@ -106,8 +106,10 @@ def test_credentials_appear_in_no_log_status_or_catalog(start_s3_cluster, store,
     failure = cluster.run("export", "data", f"{ROOT}/other", "--job-id", "job", expected_exit_code=EXIT_FAILED)
     assert "SignatureDoesNotMatch" in failure.stderr
     cluster.run("catalog", "backup", "--config", cluster.get_process("coordinator", 0)["config"], tmp_path / "backup")
-    paths = [tmp_path / "backup", *cluster.list_logs(), *cluster.directory.glob("*.*"), *cluster.directory.glob("*/*.toml")]
-    texts = [failure.stderr.encode(), cluster.run("status", "job", "--json").stdout, store.objects["night/_SUCCESS"].data]
+    paths = [tmp_path / "backup", *cluster.list_logs(), *cluster.directory.glob("*.*")]
+    paths += cluster.directory.glob("*/*.toml")
+    texts = [failure.stderr.encode(), cluster.run("status", "job", "--json").stdout]
+    texts.append(store.objects["night/_SUCCESS"].data)
     for text in texts + [path.read_bytes() for path in paths]:
         assert not [value for value in vars(used_credentials).values() if value.encode() in text]
 

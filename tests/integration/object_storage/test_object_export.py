@@ -31,7 +31,8 @@ def test_each_compressed_csv_object_has_a_header(cluster, bucket, tmp_path, comp
     generator = random.Random(3)
     columns = draw_columns(generator, 6)
     records = b"".join(draw_rows(generator, columns, 3000))
-    cluster.put_bytes("data", records, "--schema", write_schema(tmp_path / "schema.toml", columns), "--record-format", "binary")
+    schema = write_schema(tmp_path / "schema.toml", columns)
+    cluster.put_bytes("data", records, "--schema", schema, "--record-format", "binary")
     cluster.run("export", "data", f"{ROOT}/{compression}/", "--format", "csv", "--compression", compression)
     header, *expected_rows = parse_csv(cluster.get_bytes("data", "--format", "csv"))
     tables = [parse_csv(data) for data in bucket.read_export(compression)]
