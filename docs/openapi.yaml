@@ -955,8 +955,10 @@ components:
         name: {type: string}
         directory:
           type: string
-          description: "A relative directory is resolved below the export roots of each worker."
+          description: "A relative directory is resolved below the export roots of each worker. It may also be s3://BUCKET/PATH."
         replace: {type: boolean, description: "Replaces a completed export, once the new files have been written."}
+        format: {type: string, enum: [by_extension, records, csv, parquet], description: "Default: records."}
+        compression: {type: string, enum: [uncompressed, gzip, zstd]}
     UnexportRequest:
       type: object
       additionalProperties: false
@@ -1310,6 +1312,7 @@ components:
           minimum: 0
           description: "Identity of the whole file at import. A change makes the replica unreadable."
         mtime_ns: {type: integer, format: int64}
+        etag: {type: string, description: "Only of an object that an import is copying. No manifest has one."}
         inode: {type: integer, format: int64, minimum: 0}
         ctime_ns: {type: integer, format: int64}
         content_fingerprint: {$ref: "#/components/schemas/Id", description: "Only for a file on a tmpfs."}
