@@ -169,6 +169,7 @@ WorkerContext WorkerNode::create_context(Seconds failure_timeout) {
   context.hardware = hardware_.get_hardware();
   context.import_roots = config_.import_roots;
   context.export_roots = config_.export_roots;
+  context.s3 = config_.s3;
   context.require_mounted_root = std::bind_front(&RootMounts::require_mounted, &root_mounts_);
   const auto change_hardware = [this](auto change, const pb::NodeHardware& hardware) {
     (hardware_.*change)(hardware);
