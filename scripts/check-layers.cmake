@@ -5,7 +5,7 @@ cmake_minimum_required(VERSION 3.25)
 set(directories
   util util/concurrency io io/disk record record/frames record/schema record/formats record/query
   sort/partition sort/runs sort/buckets sort/merge sort/file
-  net/security net/transport net/rpc exchange
+  net/security net/transport net/rpc net/s3 exchange
   storage/files storage storage/parity storage/partition plan/ranges plan/load plan/groups plan catalog
   worker worker/round worker/tasks worker/daemon
   coordinator/store coordinator/health coordinator/core coordinator/tasks coordinator/protection coordinator/jobs
