@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Times the main job on ordinary nights, each drawn from a seed, on a new local cluster.
 
-A night has 8 racks whose uplinks carry a third of their links, disk rates spread over +-15%, one disk 3 times slower,
+A night has racks whose uplinks carry a third of their links, disk rates spread over +-15%, one disk 3 times slower,
 one that turns 10 times slower in the merge, one link at a tenth, and one machine that is down since the import. The
 input is `heavy-keys`, loaded by `import --parity`, and has been repaired since that machine went down. The sort has
-default settings, and its output is verified.
+default settings unless --exchange is given, and its output is verified.
 
 With --mtu, each worker has a network namespace, and the kernel limits the links, so that packets are queued and lost.
 A version without racks gets neither uplinks nor the slow link, and generates its input with parity.
@@ -24,13 +24,12 @@ from dataclasses import replace
 from pathlib import Path
 
 from benchmark_cluster import Client, Document, LocalCluster
-from faults import Fault, FaultInjector, draw_night
+from faults import Fault, FaultInjector, draw_night, parse_fault
 from import_files import GLOB, plan_inputs, write_inputs
 from network_rig import NamespaceCluster, NetworkRig
 from profiles import PROFILES, RECORD_SIZE, Profile, scale_profile
 from sort_benchmark import inject_early_faults, run_with_faults, summarize
 
-RACK_COUNT = 8
 OVERSUBSCRIPTION = 3
 # The import and the repair run at this multiple of the disks' rate. Without a limit, noise makes some disks count as
 # slow, and the repair then puts several files on each of the others.
@@ -41,12 +40,15 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--profile", choices=PROFILES, default="ratio")
     parser.add_argument("--nodes", type=int, default=64)
+    parser.add_argument("--racks", type=int, default=8, help="0 omits racks and uplinks")
     parser.add_argument("--input-mb", type=float, default=105, help="scales the profile's rates to this input per node")
     parser.add_argument("--memory-mb", type=float, default=127, help="the default retains 55%% of the default input")
     parser.add_argument("--seed", type=int, default=1, help="of the first night")
     parser.add_argument("--nights", type=int, default=1, help="number of consecutive seeds")
     parser.add_argument("--destroy", action="store_true", help="another machine is destroyed in the merge")
-    parser.add_argument("--without", action="append", default=[], metavar="NAME", help="omit a kind of fault, or racks")
+    parser.add_argument("--without", action="append", default=[], metavar="NAME", help="omit a kind of fault")
+    parser.add_argument("--fault", type=parse_fault, action="append", default=[], help="add one, as in faults.py")
+    parser.add_argument("--exchange", help="option of the sort")
     parser.add_argument("--mtu", type=int, help="let the kernel limit links and uplinks (network_rig.py); needs root")
     parser.add_argument("--queue-ms", type=float, default=20, help="with --mtu, the longest wait in a link's queue")
     parser.add_argument("--binary", type=Path, action="append", help="repeat it to alternate between versions")
@@ -65,34 +67,34 @@ def draw_faults(seed: int, profile: Profile, arguments: argparse.Namespace) -> l
         worker = generator.choice([index for index in range(arguments.nodes) if index not in faulty_workers])
         seconds = round(generator.uniform(0.6, 0.85) * profile.compute_two_pass_seconds())
         faults.append(Fault("destroy", {"worker": worker}, seconds))
-    return [fault for fault in faults if fault.name not in arguments.without]
+    return [fault for fault in faults if fault.name not in arguments.without] + arguments.fault
 
 
-def compute_uplink_rate(profile: Profile, node_count: int) -> float:
-    return profile.link_rate * node_count / RACK_COUNT / OVERSUBSCRIPTION
+def compute_uplink_rate(profile: Profile, node_count: int, rack_count: int) -> float:
+    return profile.link_rate * node_count / rack_count / OVERSUBSCRIPTION if rack_count else 0
 
 
-def set_rates(cluster: LocalCluster, profile: Profile, has_racks: bool) -> None:
+def set_rates(cluster: LocalCluster, profile: Profile, rack_count: int) -> None:
     """Only the sort runs at the profile's rates. Rates of zero remove the limits."""
     node_count = len(cluster.list_disks())
     cluster.set_all_disk_rates(profile.disk_rate)
     cluster.set_all_link_rates(profile.link_rate)
-    cluster.set_all_uplink_rates(RACK_COUNT if has_racks else 0, compute_uplink_rate(profile, node_count))
+    cluster.set_all_uplink_rates(rack_count, compute_uplink_rate(profile, node_count, rack_count))
 
 
-def start_cluster(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace, has_racks: bool) -> None:
-    uplink_rate = compute_uplink_rate(profile, arguments.nodes) if has_racks else 0
+def start_cluster(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace, rack_count: int) -> None:
+    uplink_rate = compute_uplink_rate(profile, arguments.nodes, rack_count)
     if isinstance(cluster, NamespaceCluster):
         cluster.start_hosts(arguments.profile, profile, uplink_rate)
     else:
-        racks = ["--racks", RACK_COUNT, "--uplink-bandwidth", f"{uplink_rate:.0f}B/s"] if has_racks else []
+        racks = ["--racks", rack_count, "--uplink-bandwidth", f"{uplink_rate:.0f}B/s"] if rack_count else []
         cluster.start_with_profile(profile, "--nodes", arguments.nodes, "--tls", "--threads", 1, *racks)
 
 
 def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Namespace) -> Document:
     """Returns the status of the sort."""
     supports_racks = "--racks" in Client(binary, Path()).run("cluster", "start", "--help")
-    has_racks = supports_racks and "racks" not in arguments.without
+    rack_count = arguments.racks if supports_racks else 0
     faults = [fault for fault in draw_faults(seed, profile, arguments) if supports_racks or fault.name != "slow-link"]
     kills = [fault for fault in faults if fault.name == "kill"]
     unthrottled = replace(profile, disk_rate=0, link_rate=0)
@@ -100,11 +102,11 @@ def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Nam
     directory = Path(tempfile.mkdtemp(prefix="pipesort-night-", dir=arguments.directory))
     cluster = LocalCluster(binary, directory)
     if arguments.mtu:
-        rig = NetworkRig(arguments.nodes, RACK_COUNT if has_racks else 1, arguments.mtu, arguments.queue_ms / 1000)
+        rig = NetworkRig(arguments.nodes, rack_count or 1, arguments.mtu, arguments.queue_ms / 1000)
         cluster = NamespaceCluster(binary, directory, rig)
     try:
-        start_cluster(cluster, profile, arguments, has_racks)
-        set_rates(cluster, replace(unthrottled, disk_rate=LOAD_RATE_FACTOR * profile.disk_rate), has_racks)
+        start_cluster(cluster, profile, arguments, rack_count)
+        set_rates(cluster, replace(unthrottled, disk_rate=LOAD_RATE_FACTOR * profile.disk_rate), rack_count)
         # Otherwise the disks whose estimates rise last count as slow, and the import moves their files.
         cluster.run("calibrate")
         if supports_racks:
@@ -117,12 +119,13 @@ def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Nam
         injector = FaultInjector(cluster, profile, arguments.nodes, seed)
         inject_early_faults(injector, kills)
         cluster.run("repair")
-        set_rates(cluster, profile, has_racks)
+        set_rates(cluster, profile, rack_count)
         # This replaces the rates of the import, and precedes the slow parts.
         cluster.run("calibrate")
         later_faults = [fault for fault in faults if fault not in kills]
-        status = run_with_faults(injector, later_faults, ["sort", "input", "output", "--json"])
-        set_rates(cluster, unthrottled, has_racks)
+        options = ["--exchange", arguments.exchange] if arguments.exchange else []
+        status = run_with_faults(injector, later_faults, ["sort", "input", "output", "--json", *options])
+        set_rates(cluster, unthrottled, rack_count)
         cluster.run("verify", "output", "--input", "input")
         return {**status, "faults": [str(fault) for fault in faults]}
     finally:
