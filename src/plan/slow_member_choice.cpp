@@ -10,6 +10,8 @@ namespace {
 constexpr double kSenderCpuFraction = 0.4;
 // Ending a round has costs that the estimate lacks, and the part may recover.
 constexpr double kMinGainFactor = 1.25;
+// Merge groups keep their work, so only what the removal adds is uncertain.
+constexpr double kMaxAddedTimeFactor = 2;
 
 }  // namespace
 
@@ -35,6 +37,12 @@ bool is_removal_faster(const SortShape& shape, const SlowMemberRound& round) {
     const double distributed_fraction = has_groups ? 1 - round.scanned_fraction : 0;
     member_seconds =
         share_bytes * (distributed_fraction + round.unreceived_fraction + copy_count * round.unmerged_fraction) / rate;
+    // The time that it saves in one round cannot make up for the other.
+    if (has_groups) {
+      const double distribution_seconds = share_bytes * distributed_fraction / rate;
+      member_seconds = std::max(distribution_seconds, rest_seconds - merge_seconds) +
+                       std::max(member_seconds - distribution_seconds, merge_seconds);
+    }
     sender_seconds = share_bytes * (has_groups ? distributed_fraction : round.unmerged_fraction) / rate;
   } else {
     const double time_factor = round.slowness.needed_bytes_per_second() / rate;
@@ -44,11 +52,15 @@ bool is_removal_faster(const SortShape& shape, const SlowMemberRound& round) {
 
   // The others sort its range. Each byte of its input that they rebuild reads a row, half of which they scan anyway.
   const bool rebuilds = !round.has_irreplaceable_input && shape.input_replica_count == 1;
-  const double added_scan_count = 1 + (rebuilds ? shape.input_column_count / 2.0 : 0);
+  const double rescanned_fraction = has_groups ? 1 - round.scanned_fraction * (1 - 1 / round.group_size) : 1;
+  const double added_scan_count = rescanned_fraction * (1 + (rebuilds ? shape.input_column_count / 2.0 : 0));
   const double removal_seconds =
       next_round_seconds + (added_scan_count * round.scan_seconds + round.merge_seconds) / (round.member_count - 1);
-  return std::max(kMinGainFactor * removal_seconds, round.has_irreplaceable_input ? sender_seconds : 0) <
-         member_seconds;
+  double break_even_seconds = kMinGainFactor * removal_seconds;
+  if (has_groups)
+    break_even_seconds =
+        std::min(break_even_seconds, rest_seconds + kMaxAddedTimeFactor * (removal_seconds - rest_seconds));
+  return std::max(break_even_seconds, round.has_irreplaceable_input ? sender_seconds : 0) < member_seconds;
 }
 
 }  // namespace pipesort::plan

@@ -73,15 +73,14 @@ bool is_congested(const PartMeans& part, const PartMeans& typical) {
 // Compares parts with those of the typical worker.
 class PartJudge {
  public:
-  explicit PartJudge(Workers workers)
+  PartJudge(Workers workers, double uplink_limit)
       : typical_(find_typical_parts(workers)),
         min_link_queue_length_(
             std::clamp((static_cast<double>(workers.size()) - 1) / 2, kMinLinkQueueLength, kSufficientLinkQueueLength)),
         // Behind a saturated uplink, idle disks do not mean that the workers wait for one of them.
-        utilization_(
-            std::max(find_median_of(workers, get_utilization),
-                     std::min(1.0, typical_[WorkerLoad::kSend].bytes_per_second / find_uplink_limit(workers)))),
-        link_capacity_(std::min(find_median_of(workers, get_link_capacity), find_uplink_limit(workers))),
+        utilization_(std::max(find_median_of(workers, get_utilization),
+                              std::min(1.0, typical_[WorkerLoad::kSend].bytes_per_second / uplink_limit))),
+        link_capacity_(std::min(find_median_of(workers, get_link_capacity), uplink_limit)),
         used_core_count_(find_median_of(workers, [](const auto& worker) { return worker.load.get_used_core_count(); })),
         disk_rate_(find_median_of(workers, [](const WorkerInfo& worker) {
           double rate = 0;
@@ -168,8 +167,8 @@ double find_uplink_limit(Workers workers) {
   return limit;
 }
 
-SlowParts find_slow_parts(Workers workers) {
-  const PartJudge judge(workers);
+SlowParts find_slow_parts(Workers workers, double crossing_fraction) {
+  const PartJudge judge(workers, crossing_fraction > 0 ? find_uplink_limit(workers) / crossing_fraction : kUnlimited);
   std::map<std::string, std::vector<const WorkerInfo*>> racks;
   for (const WorkerInfo* worker : workers) racks[worker->rack].push_back(worker);
   SlowParts slow_parts;

@@ -23,7 +23,8 @@ struct SlowParts {
 // Transfers to and from a congested worker are late at both ends, so rates alone cannot say which end is at fault. But
 // that worker waits for all of its peers, and they only for it. A part is therefore blamed if it is busy, has a much
 // longer queue than the same part of the typical worker, and is_slow() against the rate that it needs to keep up.
-SlowParts find_slow_parts(std::span<const WorkerInfo* const> workers);
+// `crossing_fraction` of the traffic goes to all racks alike, and the rest stays inside each.
+SlowParts find_slow_parts(std::span<const WorkerInfo* const> workers, double crossing_fraction = 1);
 
 // Returns the rate at which the slowest measured uplink lets each worker send to all others. Infinite without racks.
 double find_uplink_limit(std::span<const WorkerInfo* const> workers);

@@ -26,6 +26,7 @@ inline bool record_remaining_work(double unfinished_fraction, double unscanned_f
 // and the merge round after it count as one.
 inline std::uint32_t count_stalled_rounds(const pb::SortProgress& progress) {
   return subtract_saturating(progress.round_count(), progress.suspended_round_count() + progress.slow_round_count() +
+                                                         progress.balanced_round_count() +
                                                          progress.continued_round_count() +
                                                          progress.productive_round_count());
 }

@@ -6,6 +6,7 @@
 
 #include "coordinator/health/protection.h"
 #include "coordinator/health/racks.h"
+#include "coordinator/health/slow_parts.h"
 #include "coordinator/sort/rebuilt_input.h"
 #include "coordinator/sort/small_sort.h"
 #include "util/median.h"
@@ -19,6 +20,17 @@ constexpr std::uint32_t kScanOnlyFailureCount = 2;
 constexpr std::uint32_t kAvoidedFailureCount = 3;
 // One crash may be an accident. A second one costs the job another round, and is likely to repeat.
 constexpr std::uint32_t kAvoidedLossCount = 2;
+// A slow sender is planned to use this part of its rate, because it would delay all others if it ended last.
+constexpr double kSlowSenderUtilization = 0.8;
+// Of a member's processor time in a distribution round, the part for scanning and sending.
+constexpr double kScanCpuFraction = 0.6;
+
+// Returns what a worker can send while each of the others sends `typical_bytes` in `seconds`.
+double estimate_sendable_bytes(const pb::Slowness& slowness, double typical_bytes, double seconds) {
+  return kSlowSenderUtilization * (slowness.part() == pb::Slowness::link
+                                       ? slowness.bytes_per_second() * seconds
+                                       : typical_bytes * get_pace(slowness) / kScanCpuFraction);
+}
 
 class MemberChooser {
  public:
@@ -38,6 +50,35 @@ class MemberChooser {
             list_protections(parameters.inputs, workers_, [this](std::uint64_t file_id, const pb::Replica& replica) {
               return is_replica_usable(workers_, file_id, replica) && !has_excess_losses(replica.worker());
             })) {}
+
+  // Lets slow workers keep some of the files that parity would replace. Call it before the other functions.
+  void choose_slow_senders(double scan_seconds) {
+    const double typical_bytes =
+        parameters_.shape.get_bytes() / static_cast<double>(list_writable_workers(workers_).size());
+    std::map<std::string_view, double> free_bytes;
+    for (const auto& [name, worker] : workers_) {
+      if (worker.slowness && membership_.is_connected(name) && !is_faulty_holder(worker))
+        free_bytes[name] = estimate_sendable_bytes(*worker.slowness, typical_bytes, scan_seconds);
+    }
+    const auto get_bytes = [&](const pb::DataFile& file) {
+      return static_cast<double>(file.record_count() * parameters_.shape.record_size);
+    };
+    std::vector<const pb::DataFile*> rebuilt_files;
+    for (const SortFile& entry : parameters_.files) {
+      const std::vector<const std::string*> holders = list_holders(entry);
+      if (holders.empty()) rebuilt_files.push_back(entry.file);
+      if (holders.size() == 1 && free_bytes.contains(*holders[0])) free_bytes[*holders[0]] -= get_bytes(*entry.file);
+    }
+    for (const pb::DataFile* file : rebuilt_files) {
+      const auto replica = std::ranges::find_if(file->replicas(), [&](const pb::Replica& candidate) {
+        return free_bytes.contains(candidate.worker()) && free_bytes.at(candidate.worker()) >= get_bytes(*file) &&
+               is_replica_usable(workers_, file->id(), candidate);
+      });
+      if (replica == file->replicas().end()) continue;
+      free_bytes.at(replica->worker()) -= get_bytes(*file);
+      slow_senders_[file] = &replica->worker();
+    }
+  }
 
   // The result includes a worker that accepts data. Its order is that in which other jobs place their input, so that
   // ordered input stays on its workers.
@@ -64,11 +105,13 @@ class MemberChooser {
   // to discover, so it is listed only if there is no other. No unreliable holder is listed if parity can replace it.
   std::vector<const std::string*> list_holders(const SortFile& entry) const {
     const pb::DataFile& file = *entry.file;
+    if (const auto sender = slow_senders_.find(&file); sender != slow_senders_.end()) return {sender->second};
     std::vector<const std::string*> holders;
     for (const pb::Replica& replica : file.replicas()) {
       if (is_replica_usable(workers_, file.id(), replica)) holders.push_back(&replica.worker());
     }
-    for (const auto get_fault : {&pb::WorkerFaults::has_bad_replica, &pb::WorkerFaults::was_slow}) {
+    for (const auto get_fault :
+         {&pb::WorkerFaults::has_bad_replica, &pb::WorkerFaults::was_slow, &pb::WorkerFaults::has_sent_late}) {
       const auto has_fault = [&](const std::string* name) { return (get_faults(*name).*get_fault)(); };
       if (!std::ranges::all_of(holders, has_fault)) std::erase_if(holders, has_fault);
     }
@@ -111,16 +154,21 @@ class MemberChooser {
   }
 
   bool is_likely_to_leave(const WorkerInfo& worker) const {
-    return has_excess_failures(worker.name, kAvoidedFailureCount) || get_faults(worker.name).was_slow() ||
+    return has_excess_failures(worker.name, kAvoidedFailureCount) ||
            get_faults(worker.name).evicted_incarnation() == worker.incarnation;
   }
 
   bool is_avoided(const WorkerInfo& worker) const {
-    return !membership_.is_connected(worker.name) || is_likely_to_leave(worker);
+    return !membership_.is_connected(worker.name) || is_likely_to_leave(worker) || get_faults(worker.name).was_slow();
+  }
+
+  bool is_faulty_holder(const WorkerInfo& worker) const {
+    const pb::WorkerFaults& faults = get_faults(worker.name);
+    return faults.has_bad_replica() || faults.has_sent_late() || is_likely_to_leave(worker);
   }
 
   bool is_unreliable_holder(const std::string& name) const {
-    return get_faults(name).has_bad_replica() || is_likely_to_leave(workers_.at(name));
+    return get_faults(name).was_slow() || is_faulty_holder(workers_.at(name));
   }
 
   const SortParameters& parameters_;
@@ -133,6 +181,8 @@ class MemberChooser {
   const std::vector<Protection> protections_;
   // Without the holders that have excess losses.
   const std::vector<Protection> fallback_protections_;
+  // The workers that scan these files although they are slow.
+  std::map<const pb::DataFile*, const std::string*> slow_senders_;
 };
 
 void choose_scan_only_members(const MemberChooser& chooser, const WorkerMap& workers, pb::RoundPlan& plan) {
@@ -160,8 +210,10 @@ pb::OutputCandidate make_candidate(std::span<const DiskLocation> locations) {
 
 }  // namespace
 
-pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults) {
-  const MemberChooser chooser(parameters, membership, faults);
+pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults,
+                         double slow_scan_seconds) {
+  MemberChooser chooser(parameters, membership, faults);
+  if (slow_scan_seconds > 0) chooser.choose_slow_senders(slow_scan_seconds);
   pb::RoundPlan plan;
   std::map<std::string, std::uint32_t> member_indexes;
   for (const std::string& name : chooser.choose_members()) {
@@ -195,6 +247,18 @@ pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& mem
   assign_rebuilders(parameters, membership.get_workers(), lost_files, plan);
   assign_owners(parameters, file_indexes, holder_indexes, plan);
   return plan;
+}
+
+bool has_irreplaceable_input(const SortParameters& parameters, const WorkerMap& workers,
+                             const std::set<std::string>& names) {
+  const auto is_usable = [&](std::uint64_t file_id, const pb::Replica& replica) {
+    return !names.contains(replica.worker()) && is_replica_usable(workers, file_id, replica);
+  };
+  const std::vector<Protection> protections = list_protections(parameters.inputs, workers, is_usable);
+  return std::ranges::any_of(parameters.files, [&](const SortFile& entry) {
+    return std::ranges::none_of(entry.file->replicas(), std::bind_front(is_usable, entry.file->id())) &&
+           !protections[entry.input_index].can_rebuild(entry.file->id());
+  });
 }
 
 void exclude_full_disks(const DiskIdSet& full_disks, const WorkerMap& workers, pb::RoundPlan& plan) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -15,8 +16,14 @@ using WorkerFaultMap = google::protobuf::Map<std::string, pb::WorkerFaults>;
 //
 // A worker is left out, unless it holds the only usable replica of some file, if it is draining, has no control
 // connection, is slow, was evicted earlier in the job, or keeps crashing. One whose tasks keep failing scans its files
-// but gets no range.
-pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults);
+// but gets no range. One with a slow link or processor scans as many of the files that parity would otherwise replace
+// as it can send in `slow_scan_seconds`, the time that the others need for the whole input.
+pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults,
+                         double slow_scan_seconds = 0);
+
+// Returns whether some input file can be neither read nor rebuilt without the workers in `names`.
+bool has_irreplaceable_input(const SortParameters& parameters, const WorkerMap& workers,
+                             const std::set<std::string>& names);
 
 // Keeps output off `full_disks`. A receiver that has no other disk becomes scan-only; at least one must have.
 void exclude_full_disks(const DiskIdSet& full_disks, const WorkerMap& workers, pb::RoundPlan& plan);

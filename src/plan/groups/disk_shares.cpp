@@ -43,7 +43,10 @@ std::vector<MemberDisks> list_member_disks(std::span<const pb::MemberCapacity> c
     MemberDisks& member =
         members.emplace_back(MemberDisks{.free_bytes = static_cast<double>(capacity.retained_bytes())});
     for (const pb::DiskScan& disk : capacity.disk_scans()) {
-      const double rate = std::max(1.0, disk.bytes_per_second());
+      double rate = std::max(1.0, disk.bytes_per_second());
+      // Too large a share delays the whole group, so a high rate counts only as far as both requests have shown it.
+      if (rate > typical_rate && disk.noise_factor() > kMinRateTolerance)
+        rate = std::max(typical_rate, rate / std::max(1.0, disk.noise_factor()));
       const bool is_typical = rate < tolerance * typical_rate && typical_rate < tolerance * rate;
       member.disks.push_back({disk.bytes(), is_typical ? typical_rate : rate});
     }

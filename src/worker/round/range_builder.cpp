@@ -133,6 +133,8 @@ void RangeBuilder::follow_progress(sort::RunStore& store, const std::stop_token&
       store_progress_.set_capacity_factor(static_cast<float>(get_capacity_factor(store)));
       continue;
     }
+    if (round_.state.read([](const RoundState& state) { return state.machine.get_update().interrupts_merge(); }))
+      return store.interrupt_merge();
     store_progress_.set_merge_seconds(merge_stopwatch_->get_seconds());
     std::vector<double> busy_seconds = list_busy_seconds(*round_.context.disks);
     std::ranges::transform(busy_seconds, merge_start_busy_seconds_, busy_seconds.begin(), std::minus());

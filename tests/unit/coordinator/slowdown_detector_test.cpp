@@ -14,7 +14,10 @@ class SlowdownDetectorTest : public testing::Test {
  protected:
   SlowdownDetectorTest() {
     for (std::uint32_t index = 0; index < kMemberCount; ++index)
-      states_.push_back({.member_index = index, .bytes_per_second = kRate, .remaining_fraction = 0.5});
+      states_.push_back({.member_index = index,
+                         .bytes_per_second = kRate,
+                         .remaining_fraction = 0.5,
+                         .remaining_bytes = 0.5 * kRate * kRoundSeconds});
   }
 
   void slow_down(double pace) {
@@ -66,6 +69,29 @@ TEST_F(SlowdownDetectorTest, SeverelySlowMemberCountsUnlessTheJobNeedsIt) {
   EXPECT_TRUE(run_ticks().value().is_severe);
   detector_.value().keep_member(kSlowIndex);
   EXPECT_FALSE(run_ticks());
+}
+
+TEST_F(SlowdownDetectorTest, LowRateOfIdleDisksIsNoise) {
+  slow_down(0.01);
+  states_[kSlowIndex].busy_fraction = 0.1;
+  EXPECT_FALSE(run_ticks());
+}
+
+TEST_F(SlowdownDetectorTest, SeverelySlowMemberStaysIfItsRemovalCostsMore) {
+  work_.clear();
+  slow_down(0.1);
+  states_[kSlowIndex].removal_seconds = 5 * kRoundSeconds;
+  EXPECT_FALSE(run_ticks());
+  states_[kSlowIndex].removal_seconds = 4 * kRoundSeconds;
+  EXPECT_TRUE(run_ticks().value().is_severe);
+}
+
+TEST_F(SlowdownDetectorTest, QueuedWritesAreAwaitedForAsLongAsARemovalCosts) {
+  slow_down(0.01);
+  states_[kSlowIndex].remaining_fraction = states_[kSlowIndex].remaining_bytes = 0;
+  states_[kSlowIndex].removal_seconds = 20;
+  EXPECT_FALSE(run_ticks(30));
+  EXPECT_TRUE(run_ticks(5).value().is_severe);
 }
 
 TEST_F(SlowdownDetectorTest, SlowdownOfAllMembersDoesNotCount) {

@@ -75,6 +75,17 @@ TEST(DiskSharesTest, NoiseMovesNoWork) {
   EXPECT_EQ(rates.back(), 30);
 }
 
+TEST(DiskSharesTest, OneFastRequestEarnsNoLargerShare) {
+  std::vector<pb::MemberCapacity> capacities(5);
+  for (pb::MemberCapacity& capacity : capacities) {
+    capacity.add_disk_scans()->set_bytes_per_second(100);
+    capacity.mutable_disk_scans(0)->set_noise_factor(1);
+  }
+  capacities[0].mutable_disk_scans(0)->set_bytes_per_second(150);
+  capacities[0].mutable_disk_scans(0)->set_noise_factor(1.5);
+  EXPECT_EQ(list_member_disks(capacities, 1e6)[0].get_bytes_per_second(), 100);
+}
+
 class MergeScheduleTest : public testing::Test {
  protected:
   static constexpr std::uint32_t kMemberCount = 50;

@@ -4,15 +4,54 @@
 #include <numeric>
 
 #include "coordinator/sort/control/read_advisor.h"
+#include "coordinator/sort/forecast/round_forecast.h"
 #include "coordinator/sort/groups/merge_ranges.h"
+#include "coordinator/sort/sort_progress.h"
 #include "plan/group_model.h"
 #include "util/slowness.h"
 
 namespace pipesort::coordinator {
 namespace {
 
+// In a direct round, a member cannot offload this part of its output's writes: parity, and what it writes meanwhile.
+constexpr double kOwnOutputFraction = 0.25;
+// Without a member, merge groups need about so many times its part of the round, because its input is rebuilt.
+constexpr double kRemovalShareFactor = 4;
+
+double get_round_seconds(const pb::RoundPlan& plan) {
+  return plan.kind() == pb::distribution_round ? plan.scanned_fraction() * plan.predicted_scan_seconds()
+                                               : plan.predicted_merge_seconds();
+}
+
 double get_remaining_fraction(double done_count, double total_count) {
   return total_count > 0 ? std::max(0.0, 1 - done_count / total_count) : 0;
+}
+
+// `round_fraction` is the part of the whole round that is left.
+void describe_remaining_work(const plan::SortShape& shape, const pb::RoundPlan& plan, const RoundMembers& members,
+                             double round_fraction, DiskWorkState& state) {
+  const pb::RoundProgress& progress = members.get_progress(state.member_index);
+  const auto index = static_cast<int>(state.member_index);
+  state.remaining_fraction = round_fraction;
+  state.removal_seconds = kRemovalShareFactor * get_round_seconds(plan) / members.get_count();
+  if (plan.kind() == pb::merge_round) {
+    const auto record_count = static_cast<double>(plan.reread().ranges(index).record_count());
+    state.remaining_fraction =
+        get_remaining_fraction(static_cast<double>(progress.output_record_count()), record_count);
+    state.remaining_bytes =
+        state.remaining_fraction * record_count * get_output_bytes_per_record(shape, members.get_count());
+  } else if (plan.kind() == pb::distribution_round) {
+    state.remaining_bytes = round_fraction * static_cast<double>(plan.holder_bytes(index));
+    for (const pb::DiskBacklog& backlog : progress.backlogs())
+      state.remaining_bytes += static_cast<double>(backlog.first_read_bytes());
+  } else {
+    state.remaining_bytes = round_fraction * (kOwnOutputFraction * shape.get_bytes() / members.get_count() +
+                                              get_spilled_bytes(progress, shape.record_size));
+    // Another scan may be due anyway.
+    if (!plan.is_truncated() && progress.abandonment_reason().empty())
+      state.removal_seconds += plan.predicted_scan_seconds();
+  }
+  if (progress.phase() == pb::RoundProgress::sync) state.remaining_bytes = 0;
 }
 
 }  // namespace
@@ -33,36 +72,38 @@ SlowdownDetector make_slowdown_detector(const plan::SortShape& shape, const pb::
                        get_output_bytes_per_record(shape, capacities.size())
                  : static_cast<double>(subtract_saturating(plan.holder_bytes(index), capacity.retained_bytes()));
   }
-  return {std::move(work),
-          is_merge ? plan.predicted_merge_seconds() : plan.scanned_fraction() * plan.predicted_scan_seconds(),
-          plan::predict_round_change_seconds(capacities.size())};
+  return {std::move(work), get_round_seconds(plan), plan::predict_round_change_seconds(plan.members_size())};
 }
 
-std::vector<DiskWorkState> list_disk_work_states(const plan::SortShape& shape, const pb::RoundPlan& plan,
+std::vector<DiskWorkState> list_disk_work_states(const plan::SortShape& shape, const pb::SortProgress& progress,
                                                  const RoundMembers& members, const WorkerMap& workers) {
+  const pb::RoundPlan& plan = progress.round();
   std::vector<DiskWorkState> states;
   std::vector<double> all_rates;
   std::vector<double> min_rates;
   double scanned_count = 0;
+  auto output_count = static_cast<double>(count_finished_records(progress));
   for (std::uint32_t index = 0; index < members.get_count(); ++index) {
     if (!members.is_active(index) || !workers.contains(members.get_name(index))) continue;
     scanned_count += static_cast<double>(members.get_progress(index).scanned_record_count());
+    output_count += static_cast<double>(members.get_progress(index).output_record_count());
     const std::vector<double> rates = list_disk_rates(members, index, workers);
     all_rates.insert(all_rates.end(), rates.begin(), rates.end());
     if (rates.empty() || members.get_result(index)) continue;
-    states.push_back({.member_index = index, .bytes_per_second = std::reduce(rates.begin(), rates.end())});
+    states.push_back({.member_index = index,
+                      .bytes_per_second = std::reduce(rates.begin(), rates.end()),
+                      .busy_fraction = workers.at(members.get_name(index)).load.get_disk_busy_fraction()});
     min_rates.push_back(std::ranges::min(rates));
   }
   const double typical_rate = find_typical_rate(std::move(all_rates));
+  const auto record_count = static_cast<double>(shape.record_count);
+  const double round_fraction = plan.kind() == pb::distribution_round
+                                    ? get_remaining_fraction(scanned_count, plan.scanned_fraction() * record_count)
+                                    : get_remaining_fraction(output_count, record_count);
   for (std::size_t position = 0; position < states.size(); ++position) {
     DiskWorkState& state = states[position];
     state.has_slow_disk = is_slow(min_rates[position], typical_rate);
-    state.remaining_fraction =
-        plan.kind() == pb::merge_round
-            ? get_remaining_fraction(
-                  static_cast<double>(members.get_progress(state.member_index).output_record_count()),
-                  static_cast<double>(plan.reread().ranges(static_cast<int>(state.member_index)).record_count()))
-            : get_remaining_fraction(scanned_count, plan.scanned_fraction() * static_cast<double>(shape.record_count));
+    describe_remaining_work(shape, plan, members, round_fraction, state);
   }
   return states;
 }

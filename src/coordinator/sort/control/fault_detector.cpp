@@ -99,13 +99,16 @@ void FaultDetector::check_links() {
   }
 }
 
-// The host of a crashed process is up, so the worker is likely to restart. That saves the rebuilding of its input,
-// which costs up to about one scan. The restart or the failure timeout ends the wait earlier, by failing the member's
-// task.
+// The host of a crashed process is up, so the worker is likely to restart, unless it is draining. That saves the
+// rebuilding of its input, which costs up to about one scan. The restart or the failure timeout ends the wait earlier,
+// by failing the member's task.
 void FaultDetector::handle_crash(std::uint32_t index, std::uint32_t reporter_index) {
   const double seconds = context_.get_seconds();
   const double waited_seconds = seconds - crash_seconds_.try_emplace(index, seconds).first->second;
-  if (waited_seconds < progress_.round().predicted_scan_seconds() && members_.needs_rebuilding(index)) return;
+  const auto worker = context_.get_workers().find(members_.get_name(index));
+  const bool may_restart = worker != context_.get_workers().end() && !worker->second.is_draining;
+  if (may_restart && waited_seconds < progress_.round().predicted_scan_seconds() && members_.needs_rebuilding(index))
+    return;
   add_fault(index, "member_lost",
             fmt::format("it has lost its connections to the coordinator and to {}", members_.get_name(reporter_index)));
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/sort/control/disk_work.h"
 #include "coordinator/sort/control/round_spec.h"
 #include "plan/cost_model.h"
 
@@ -27,6 +26,7 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
              }),
       range_selector_(parameters, progress, sample),
       fault_detector_(context, parameters, progress, members_),
+      balancer_(context, parameters, progress, members_, fault_detector_),
       parity_(context, progress, members_, on_change) {}
 
 void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission,
@@ -105,7 +105,7 @@ void RoundController::select_ranges() {
                            fmt::format("{:.0f}% of the records are sorted already, and are read once",
                                        100 * parameters_.shape.presorted_fraction));
       }
-      if (groups_) slowdown_detector_ = make_slowdown_detector(parameters_.shape, plan_, groups_->get_capacities());
+      if (groups_) balancer_.set_capacities(groups_->get_capacities());
       progress_.set_round_count(progress_.round_count() + 1);
       if (plan_.is_continuation()) progress_.set_continued_round_count(progress_.continued_round_count() + 1);
       context_.commit_progress(progress_);
@@ -119,7 +119,7 @@ void RoundController::select_ranges() {
 void RoundController::handle_tick() {
   if (context_.get_membership().is_awaiting_workers()) return;
   fault_detector_.check_slow_members();
-  handle_disk_slowdown();
+  if (has_ranges() && balancer_.check_balance()) truncate();
   if (!plan_.is_truncated()) fault_detector_.check_links();
   if (!fault_detector_.has_faulty_members()) {
     advise_members();
@@ -155,25 +155,6 @@ void RoundController::offload_output() {
         fmt::format("worker {} needs {:.1f} s more disk time than the median, so it may write to its peers' disks",
                     members_.get_name(member.member_index), member.lag_seconds));
   }
-}
-
-void RoundController::handle_disk_slowdown() {
-  if (!slowdown_detector_) return;
-  const std::optional<DiskSlowdown> slowdown = slowdown_detector_->find_slowdown(
-      list_disk_work_states(parameters_.shape, plan_, members_, context_.get_workers()), context_.get_seconds(),
-      plan_.is_truncated());
-  if (!slowdown) return;
-  const std::uint32_t index = slowdown->member_index;
-  const std::string reason =
-      fmt::format("its disks have {:.0f}% of the median member's rate", 100 * slowdown->relative_rate);
-  if (slowdown->is_severe) {
-    if (!fault_detector_.try_add_slow_member(index, reason)) slowdown_detector_->keep_member(index);
-    return;
-  }
-  // A partition that a consumer expects stays on its worker, whatever the rates are.
-  if (plan_.kind() == pb::merge_round && parameters_.partition_control.is_active()) return;
-  context_.add_event("work_rebalanced", fmt::format("worker {} gets less work: {}", members_.get_name(index), reason));
-  truncate();
 }
 
 void RoundController::remove_faulty_members() {

@@ -8,9 +8,9 @@
 #include "coordinator/sort/control/fault_detector.h"
 #include "coordinator/sort/control/offload.h"
 #include "coordinator/sort/control/range_selector.h"
+#include "coordinator/sort/control/round_balancer.h"
 #include "coordinator/sort/control/round_parity.h"
 #include "coordinator/sort/control/round_tasks.h"
-#include "coordinator/sort/control/slowdown_detector.h"
 
 namespace pipesort::coordinator {
 
@@ -53,7 +53,6 @@ class RoundController {
   void select_ranges();
   void advise_members();
   void offload_output();
-  void handle_disk_slowdown();
   void remove_faulty_members();
 
   ResumableJobContext& context_;
@@ -67,10 +66,9 @@ class RoundController {
   RoundTasks tasks_;
   RangeSelector range_selector_;
   FaultDetector fault_detector_;
+  RoundBalancer balancer_;
   RoundParity parity_;
   OffloadController offload_controller_;
-  // Present in a round of merge groups whose ranges this leader has chosen.
-  std::optional<SlowdownDetector> slowdown_detector_;
   bool is_aborted_ = false;
   bool is_suspended_ = false;
 };

@@ -92,6 +92,7 @@ pb::RoundUpdate& RoundTasks::build_update(std::uint32_t index) {
   pb::RoundUpdate& update = progress.phase() > pb::RoundProgress::sample ? short_update_ : get_range_update(index);
   *update.mutable_lost_member_indexes() = plan_.lost_member_indexes();
   update.set_is_truncated(plan_.is_truncated());
+  update.set_interrupts_merge(plan_.interrupts_merges());
   const auto offload = plan_.offloads().find(index);
   *update.mutable_offload() = offload != plan_.offloads().end() ? offload->second : pb::Offload();
   *update.mutable_read_advice() = advisor_.make_advice(index);

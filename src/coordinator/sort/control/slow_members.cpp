@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "coordinator/health/protection.h"
 #include "coordinator/health/racks.h"
 #include "coordinator/health/slow_parts.h"
 #include "coordinator/sort/avoided_workers.h"
@@ -14,25 +13,26 @@
 namespace pipesort::coordinator {
 namespace {
 
+// A job ends at most this many rounds because of slow members. A direct round costs another scan.
+constexpr std::uint32_t kMaxSlowDirectRoundCount = 2;
+constexpr std::uint32_t kMaxSlowGroupedRoundCount = 8;
 constexpr double kCheckIntervalSeconds = 0.5;
 // A wrong decision costs more in a long job, and twice as much once the scan is done. So a slowdown must have lasted
 // for this part of a scan at first, and twice as long in the merge.
-constexpr double kEvidenceFraction = 0.05;
+constexpr double kDirectEvidenceFraction = 0.05;
+// With merge groups it costs no scan.
+constexpr double kGroupedEvidenceFraction = 0.025;
 // Below this, a link is cut off rather than congested.
 constexpr double kMinCongestedPace = 0.02;
 // Two heartbeat intervals at the default failure_timeout.
 constexpr double kMaxLastRemovalDelaySeconds = 2;
 
-// Returns whether some input file can be neither read nor rebuilt without `worker`.
-bool has_irreplaceable_input(const SortParameters& parameters, const WorkerMap& workers, const std::string& worker) {
-  const auto is_usable = [&](std::uint64_t file_id, const pb::Replica& replica) {
-    return replica.worker() != worker && is_replica_usable(workers, file_id, replica);
-  };
-  const std::vector<Protection> protections = list_protections(parameters.inputs, workers, is_usable);
-  return std::ranges::any_of(parameters.files, [&](const SortFile& entry) {
-    return std::ranges::none_of(entry.file->replicas(), std::bind_front(is_usable, entry.file->id())) &&
-           !protections[entry.input_index].can_rebuild(entry.file->id());
-  });
+// Returns the part of a member's traffic that goes to all racks alike. A merge round sends only replicas and parity
+// there.
+double get_crossing_fraction(const plan::SortShape& shape, const pb::RoundPlan& round) {
+  if (round.kind() != pb::merge_round) return 1;
+  const double copy_count = shape.has_output_parity ? 1 : shape.output_replica_count - 1;
+  return round.is_rack_local() ? 0 : copy_count / (1 + copy_count);
 }
 
 // Returns a lower bound for the size of the runs and the output on the active members that are not in `excluded`.
@@ -53,8 +53,11 @@ double sum_round_bytes(const plan::SortShape& shape, const RoundMembers& members
 std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remove() {
   if (context_.get_seconds() - check_seconds_ < kCheckIntervalSeconds) return {};
   update_suspects(context_.get_seconds() - std::exchange(check_seconds_, context_.get_seconds()));
+  const bool is_direct = progress_.round().kind() == pb::direct_round;
+  const double evidence_fraction = is_direct ? kDirectEvidenceFraction : kGroupedEvidenceFraction;
   const double min_slow_seconds =
-      std::max(kRateWindowSeconds, kEvidenceFraction * (1 + get_scanned_fraction()) * predict_scan_seconds());
+      std::max(kRateWindowSeconds, evidence_fraction * (1 + get_scanned_fraction()) * predict_scan_seconds());
+  const std::uint32_t max_round_count = is_direct ? kMaxSlowDirectRoundCount : kMaxSlowGroupedRoundCount;
   std::map<std::uint32_t, pb::Slowness> chosen;
   bool has_pending_suspect = false;
   for (auto& [index, suspect] : suspects_) {
@@ -65,12 +68,12 @@ std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remo
     if (!suspect.is_proven) continue;
     const std::string& name = members_.get_name(index);
     if (!context_.get_workers().at(name).slowness) context_.mark_worker_slow(name, suspect.slowness);
-    if (progress_.slow_round_count() < kMaxSlowRoundCount && is_removal_faster(index, suspect.slowness)) {
+    if (progress_.slow_round_count() < max_round_count && is_removal_faster(index, suspect.slowness)) {
       chosen[index] = suspect.slowness;
     }
   }
   // Heartbeats are out of phase, and no round is left for a member that is proven slow a moment later.
-  if (!chosen.empty() && has_pending_suspect && progress_.slow_round_count() + 1 == kMaxSlowRoundCount) {
+  if (!chosen.empty() && has_pending_suspect && progress_.slow_round_count() + 1 == max_round_count) {
     delay_start_seconds_ = delay_start_seconds_.value_or(check_seconds_);
     if (check_seconds_ - *delay_start_seconds_ < kMaxLastRemovalDelaySeconds) return {};
   }
@@ -89,7 +92,7 @@ std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remo
 
 bool SlowMemberDetector::try_avoid_member(std::uint32_t index) {
   const std::string& name = members_.get_name(index);
-  if (has_irreplaceable_input(parameters_, context_.get_workers(), name)) return false;
+  if (has_irreplaceable_input(parameters_, context_.get_workers(), {name})) return false;
   pb::WorkerFaults& faults = (*progress_.mutable_worker_faults())[name];
   faults.set_was_slow(true);
   faults.set_was_slow(choose_avoided_workers(parameters_, context_.get_workers(), context_.get_space_ledger(),
@@ -123,7 +126,7 @@ void SlowMemberDetector::update_suspects(double elapsed_seconds) {
     indexes.push_back(index);
     workers.push_back(&entry->second);
   }
-  const SlowParts parts = find_slow_parts(workers);
+  const SlowParts parts = find_slow_parts(workers, get_crossing_fraction(parameters_.shape, progress_.round()));
   for (std::size_t position = 0; position < workers.size(); ++position) {
     const auto own_part = parts.workers.find(workers[position]->name);
     const auto uplink = parts.uplinks.find(workers[position]->rack);
@@ -221,7 +224,7 @@ bool SlowMemberDetector::is_removal_faster(std::uint32_t index, const pb::Slowne
   // has_irreplaceable_input() visits all parity groups, so it is called only if its result matters.
   const bool is_faster_if_replaceable = is_faster(false);
   if (is_faster_if_replaceable == is_faster(true)) return is_faster_if_replaceable;
-  return is_faster_if_replaceable != has_irreplaceable_input(parameters_, context_.get_workers(), name);
+  return is_faster_if_replaceable != has_irreplaceable_input(parameters_, context_.get_workers(), {name});
 }
 
 }  // namespace pipesort::coordinator

@@ -11,9 +11,6 @@ namespace pipesort::coordinator {
 // Finds the members of a round whose link or processor is slow, and decides whether the job ends sooner without them.
 class SlowMemberDetector {
  public:
-  // A job ends at most this many rounds because of slow members.
-  static constexpr std::uint32_t kMaxSlowRoundCount = 2;
-
   // The arguments must outlive the object.
   SlowMemberDetector(ResumableJobContext& context, const SortParameters& parameters, pb::SortProgress& progress,
                      const RoundMembers& members)

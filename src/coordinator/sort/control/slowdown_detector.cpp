@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/sort/control/tail_detector.h"
 #include "util/median.h"
 #include "util/slowness.h"
 
@@ -13,7 +14,8 @@ namespace {
 constexpr double kMaxSlowedPace = 0.9;
 // Parity alone is a seventh of the output.
 constexpr double kMaxSevereRelativeRate = 0.125;
-constexpr double kMinDelaySeconds = 5;
+// Disks that delay a round are busy. The rate of an idle one may stem from a single request whose thread had no core.
+constexpr double kMinDelayingBusyFraction = 0.2;
 // Among a thousand disks, one is nearly always slow for a moment. So a slowdown must last until it has cost this part
 // of the delay that justifies another round.
 constexpr double kMinLostDelayFraction = 0.25;
@@ -21,11 +23,10 @@ constexpr double kMinLostDelayFraction = 0.25;
 }  // namespace
 
 SlowdownDetector::SlowdownDetector(std::vector<PlannedDiskWork> work, double round_seconds, double change_seconds)
-    : work_(std::move(work)),
-      round_seconds_(round_seconds),
-      min_delay_seconds_(std::max(kMinDelaySeconds, 2 * change_seconds)) {}
+    : work_(std::move(work)), round_seconds_(round_seconds), min_delay_seconds_(get_min_gain_seconds(change_seconds)) {}
 
 double SlowdownDetector::get_pace(const DiskWorkState& member) const {
+  if (work_.empty()) return 1;
   return member.bytes_per_second / std::max(1.0, work_.at(member.member_index).bytes_per_second);
 }
 
@@ -35,6 +36,12 @@ double SlowdownDetector::estimate_delay_seconds(const DiskWorkState& member, dou
   const double planned_seconds = std::max(round_seconds_, (work.fetchable_bytes + work.own_bytes) / planned_rate);
   const double seconds = work.fetchable_bytes / planned_rate + work.own_bytes / std::max(1.0, member.bytes_per_second);
   return member.remaining_fraction * (seconds - planned_seconds);
+}
+
+bool SlowdownDetector::is_removal_faster(const DiskWorkState& member, double waited_seconds) const {
+  const double delay_seconds =
+      member.remaining_bytes / std::max(1.0, member.bytes_per_second) - member.remaining_fraction * round_seconds_;
+  return std::max(delay_seconds, waited_seconds) > min_delay_seconds_ + member.removal_seconds;
 }
 
 std::optional<DiskSlowdown> SlowdownDetector::find_slowdown(std::span<const DiskWorkState> members, double seconds,
@@ -51,18 +58,25 @@ std::optional<DiskSlowdown> SlowdownDetector::find_slowdown(std::span<const Disk
   if (typical_rate == 0) return std::nullopt;
 
   std::map<std::uint32_t, double> previous_starts = std::exchange(delay_start_seconds_, {});
+  std::map<std::uint32_t, double> previous_sync_starts = std::exchange(sync_start_seconds_, {});
   std::optional<DiskSlowdown> slowest;
   for (const DiskWorkState& member : members) {
-    if (!member.has_slow_disk) continue;
+    if (!member.has_slow_disk || member.busy_fraction < kMinDelayingBusyFraction) continue;
     const double relative_rate = member.bytes_per_second / typical_rate;
-    const bool is_severe = relative_rate < kMaxSevereRelativeRate && !kept_indexes_.contains(member.member_index);
+    double waited_seconds = 0;
+    if (member.remaining_bytes == 0) {
+      const double sync_start_seconds = previous_sync_starts.try_emplace(member.member_index, seconds).first->second;
+      waited_seconds = seconds - (sync_start_seconds_[member.member_index] = sync_start_seconds);
+    }
+    const bool is_severe = relative_rate < kMaxSevereRelativeRate && !kept_indexes_.contains(member.member_index) &&
+                           is_removal_faster(member, waited_seconds);
     const double pace = is_severe ? relative_rate : get_pace(member) / typical_pace;
     if (!is_severe &&
         (is_truncated || pace > kMaxSlowedPace || estimate_delay_seconds(member, typical_pace) < min_delay_seconds_))
       continue;
     const double start_seconds = previous_starts.try_emplace(member.member_index, seconds).first->second;
     delay_start_seconds_[member.member_index] = start_seconds;
-    const double lasted_seconds = seconds - start_seconds;
+    const double lasted_seconds = std::max(waited_seconds, seconds - start_seconds);
     if (lasted_seconds < kRateWindowSeconds || (1 - pace) * lasted_seconds < kMinLostDelayFraction * min_delay_seconds_)
       continue;
     if (!slowest || relative_rate < slowest->relative_rate)

@@ -25,13 +25,20 @@ struct DiskWorkState {
   bool has_slow_disk = false;
   // Of its planned work.
   double remaining_fraction = 1;
+  // The recent mean over its disks.
+  double busy_fraction = 1;
+  // What its own disks still have to transfer. It is zero once they only finish queued writes, whose size is unknown.
+  double remaining_bytes = 0;
+  // What the job would lose without the member, besides a change of rounds.
+  double removal_seconds = 0;
 };
 
 struct DiskSlowdown {
   std::uint32_t member_index = 0;
   // Its rate as a part of the median member's.
   double relative_rate = 0;
-  // Even its share of the parity and its queued writes would delay the job, so less work cannot help.
+  // Even its share of the parity and its queued writes would delay the job, so less work cannot help, and the delay
+  // exceeds the cost of removing it.
   bool is_severe = false;
 };
 
@@ -40,8 +47,8 @@ struct DiskSlowdown {
 // most two rounds.
 class SlowdownDetector {
  public:
-  // `work` has an element for each member. `round_seconds` is the predicted time of the round, and `change_seconds`
-  // what it costs to end it early.
+  // `work` has an element for each member, or none if only severe slowdowns count. `round_seconds` is the predicted
+  // time of the round, and `change_seconds` what it costs to end it early.
   SlowdownDetector(std::vector<PlannedDiskWork> work, double round_seconds, double change_seconds);
 
   // Call it on each tick, at the time `seconds`, with the members that have no result yet. A truncated round ends
@@ -54,6 +61,7 @@ class SlowdownDetector {
  private:
   double get_pace(const DiskWorkState& member) const;
   double estimate_delay_seconds(const DiskWorkState& member, double typical_pace) const;
+  bool is_removal_faster(const DiskWorkState& member, double waited_seconds) const;
 
   std::vector<PlannedDiskWork> work_;
   double round_seconds_;
@@ -62,6 +70,8 @@ class SlowdownDetector {
   // By member index: the latest state of every member, and since when a member has caused a delay.
   std::map<std::uint32_t, DiskWorkState> states_;
   std::map<std::uint32_t, double> delay_start_seconds_;
+  // Since when it has only had queued writes left.
+  std::map<std::uint32_t, double> sync_start_seconds_;
 };
 
 }  // namespace pipesort::coordinator

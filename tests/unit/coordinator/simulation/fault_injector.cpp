@@ -60,6 +60,10 @@ void FaultInjector::inject_fault() {
       cluster_.store.commits_until_failure = world_.choose(3);
       return record_fault("lost_commit");
     case 12:
+      if (index % 3 == 2) {
+        worker.is_scan_paused = worker.is_merge_paused = true;
+        return record_fault("late_member", [&worker] { worker.is_scan_paused = worker.is_merge_paused = false; });
+      }
       worker.is_merge_slow = true;
       return record_fault("slow_merge", [&worker] { worker.is_merge_slow = false; });
     default:

@@ -113,6 +113,11 @@ void ModelBuilder::merge_records() {
     cut_ = encode_sort_key(output_.back().first + 1);
     return write_output();
   }
+  if (member_.machine.get_update().interrupts_merge() && member_.world.choose_percent(50)) {
+    ++member_.world.path_counts["merge_interrupted"];
+    cut_ = output_.empty() ? "" : encode_sort_key(output_.back().first + 1);
+    return write_output();
+  }
   if (is_merge_held()) return;
   for (std::size_t count = member_.world.choose(4); count > 0 && can_output(); --count) {
     const auto& [sort_key, record] = output_.emplace_back(*store_.begin());

@@ -94,11 +94,14 @@ std::optional<pb::WorkerMessage> ModelWorker::make_heartbeat() {
   const bool has_changes = std::ranges::any_of(tasks_, [](const auto& entry) { return entry.second.has_changed; });
   if (!has_changes && settled_dataset_ids_.empty() && world_.seconds - heartbeat_seconds_ < kHeartbeatSeconds)
     return {};
+  if (is_merge_slow && get_round_phase()) disk_busy_seconds_ += world_.seconds - heartbeat_seconds_;
   heartbeat_seconds_ = world_.seconds;
   pb::WorkerMessage message;
   pb::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_delay_seconds(static_cast<float>(delay_seconds));
   *heartbeat.mutable_load() = load.measure_load(world_.seconds, get_round_phase() ? world_.disk_bytes_per_second : 0);
+  for (std::size_t count = 0; count < disks.size(); ++count)
+    heartbeat.mutable_usage()->add_disks()->set_busy_seconds(disk_busy_seconds_);
   fill_disks(*heartbeat.mutable_disks());
   for (std::uint32_t disk_index = 0; disk_index < disks.size(); ++disk_index) {
     ModelDisk& disk = disks[disk_index];

@@ -81,6 +81,8 @@ class ModelWorker {
   bool are_dataset_tasks_failing = false;
   bool is_merge_slow = false;
   bool is_merge_paused = false;
+  // It sends no input of its own, and no load counter shows why.
+  bool is_scan_paused = false;
   ModelLoad load;
   // Sets the state and the result of the report. Without it, the worker has no export root.
   std::function<void(const pb::ExportTask&, pb::TaskReport&)> run_export_task;
@@ -117,6 +119,7 @@ class ModelWorker {
   std::vector<std::uint64_t> settled_dataset_ids_;
   std::int64_t leader_revision_ = 0;
   double heartbeat_seconds_ = 0;
+  double disk_busy_seconds_ = 0;
 };
 
 }  // namespace pipesort::coordinator::simulation

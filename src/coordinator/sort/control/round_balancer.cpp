@@ -1,0 +1,119 @@
+#include "coordinator/sort/control/round_balancer.h"
+
+#include <algorithm>
+
+#include "coordinator/sort/control/disk_work.h"
+#include "coordinator/sort/control/round_tail.h"
+#include "plan/group_model.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// A job ends at most this many rounds for slower disks, late members and workers that join.
+constexpr std::uint32_t kMaxBalancedRoundCount = 8;
+// A truncated round waits this long for the merges of its last quarter of members.
+constexpr double kLastMergesTimeoutSeconds = 2;
+constexpr std::uint32_t kLastMergesDivisor = 4;
+
+}  // namespace
+
+RoundBalancer::RoundBalancer(ResumableJobContext& context, const SortParameters& parameters, pb::SortProgress& progress,
+                             const RoundMembers& members, FaultDetector& faults)
+    : context_(context),
+      parameters_(parameters),
+      progress_(progress),
+      plan_(*progress.mutable_round()),
+      members_(members),
+      faults_(faults),
+      change_seconds_(plan::predict_round_change_seconds(members.get_count())) {}
+
+void RoundBalancer::set_capacities(std::span<const pb::MemberCapacity> capacities) {
+  slowdown_detector_ = make_slowdown_detector(parameters_.shape, plan_, capacities);
+}
+
+bool RoundBalancer::check_balance() {
+  start_seconds_ = start_seconds_.value_or(context_.get_seconds());
+  if (!slowdown_detector_) set_capacities({});
+  const bool may_end_round = !plan_.is_truncated() && progress_.balanced_round_count() < kMaxBalancedRoundCount;
+  const bool has_slower_disks = check_disks(may_end_round);
+  if (plan_.is_truncated()) return check_truncated_merges();
+  if (!may_end_round || faults_.has_faulty_members() || (!has_slower_disks && !check_tail() && !check_joins()))
+    return false;
+  progress_.set_balanced_round_count(progress_.balanced_round_count() + 1);
+  return true;
+}
+
+bool RoundBalancer::check_disks(bool may_end_round) {
+  const std::optional<DiskSlowdown> slowdown = slowdown_detector_.value().find_slowdown(
+      list_disk_work_states(parameters_.shape, progress_, members_, context_.get_workers()), context_.get_seconds(),
+      !may_end_round);
+  if (!slowdown) return false;
+  const std::uint32_t index = slowdown->member_index;
+  const std::string reason =
+      fmt::format("its disks have {:.0f}% of the median member's rate", 100 * slowdown->relative_rate);
+  if (slowdown->is_severe) {
+    if (!faults_.try_add_slow_member(index, reason)) slowdown_detector_.value().keep_member(index);
+    return false;
+  }
+  // A partition that a consumer expects stays on its worker, whatever the rates are.
+  if (plan_.kind() == pb::merge_round && parameters_.partition_control.is_active()) return false;
+  context_.add_event("work_rebalanced", fmt::format("worker {} gets less work: {}", members_.get_name(index), reason));
+  return true;
+}
+
+bool RoundBalancer::check_tail() {
+  const bool is_merge = plan_.kind() == pb::merge_round;
+  if (plan_.kind() == pb::direct_round || (is_merge && parameters_.partition_control.is_active())) return false;
+  const double seconds = context_.get_seconds();
+  const RoundTail tail = describe_round_tail(parameters_.shape, plan_, members_, seconds - start_seconds_.value());
+  const std::vector<std::uint32_t> indexes = tail_detector_.find_late_members(tail.members, tail.typical_rate, seconds);
+  if (indexes.empty()) return false;
+  std::set<std::string> names;
+  for (const std::uint32_t index : indexes) names.insert(members_.get_name(index));
+  // A sender that was late before has only the input that no other can send.
+  const auto is_needed = [&](const std::string& name) {
+    return progress_.worker_faults().contains(name) && progress_.worker_faults().at(name).has_sent_late();
+  };
+  if (!is_merge &&
+      (std::ranges::any_of(names, is_needed) || has_irreplaceable_input(parameters_, context_.get_workers(), names))) {
+    tail_detector_ = TailDetector(change_seconds_);
+    return false;
+  }
+  for (const std::string& name : names) {
+    pb::WorkerFaults& faults = (*progress_.mutable_worker_faults())[name];
+    is_merge ? faults.set_has_merged_late(true) : faults.set_has_sent_late(true);
+    context_.add_event("member_late", fmt::format("the other members take over the rest of the {} of worker {}",
+                                                  is_merge ? "range" : "input", name));
+  }
+  plan_.set_interrupts_merges(is_merge);
+  return true;
+}
+
+// A member that lags may have received far more than it has merged.
+bool RoundBalancer::check_truncated_merges() {
+  if (plan_.kind() != pb::merge_round || plan_.interrupts_merges() || parameters_.partition_control.is_active())
+    return false;
+  std::uint32_t merging_count = 0;
+  for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
+    if (members_.is_active(index) && !members_.get_result(index) &&
+        members_.get_progress(index).phase() == pb::RoundProgress::merge)
+      ++merging_count;
+  }
+  if (merging_count == 0 || kLastMergesDivisor * merging_count > members_.get_count()) return false;
+  last_merges_seconds_ = last_merges_seconds_.value_or(context_.get_seconds());
+  plan_.set_interrupts_merges(context_.get_seconds() - *last_merges_seconds_ >= kLastMergesTimeoutSeconds);
+  return plan_.interrupts_merges();
+}
+
+bool RoundBalancer::check_joins() {
+  // Such a sort cannot give the new workers a part of a partition.
+  if (plan_.kind() != pb::distribution_round && parameters_.partition_control.is_active()) return false;
+  const std::size_t worker_count = join_detector_.count_useful_workers();
+  if (worker_count == 0) return false;
+  context_.add_event(
+      "workers_joined",
+      fmt::format("the round ends, because the job ends sooner with worker_count={} more", worker_count));
+  return true;
+}
+
+}  // namespace pipesort::coordinator
