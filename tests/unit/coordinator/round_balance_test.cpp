@@ -6,17 +6,16 @@ namespace {
 constexpr std::size_t kBalancedWorkerCount = 8;
 constexpr std::uint64_t kBalancedRecordCount = 800;
 
-CoordinatorOptions make_options_without_spare_rounds() {
+CoordinatorOptions make_options_with_two_rounds() {
   CoordinatorOptions options = make_short_timeouts();
-  options.max_round_count = 1;
+  options.max_round_count = 2;
   options.no_progress_timeout_seconds = CoordinatorOptions().no_progress_timeout_seconds;
   return options;
 }
 
 class RoundBalanceTest : public ClusterTest {
  protected:
-  RoundBalanceTest()
-      : ClusterTest(make_options_without_spare_rounds(), kSlowDiskBytesPerSecond, kBalancedWorkerCount) {}
+  RoundBalanceTest() : ClusterTest(make_options_with_two_rounds(), kSlowDiskBytesPerSecond, kBalancedWorkerCount) {}
 
   void generate_records(bool has_parity) {
     pb::JobRequest request = make_generate_request("input", kBalancedRecordCount, has_parity ? 0 : 1);
@@ -48,6 +47,10 @@ class RoundBalanceTest : public ClusterTest {
     submit_sort(route);
     cluster_.run_until("the scan has begun",
                        [&] { return cluster_.get_worker(0).get_round_progress().scanned_record_count() > 0; });
+  }
+
+  void set_scans_paused(bool is_paused) {
+    for (const auto& worker : cluster_.world.workers) worker->is_scan_paused = is_paused;
   }
 
   void restart_stopped_workers() {
@@ -97,9 +100,62 @@ TEST_F(RoundBalanceTest, GroupedSortLeavesOutMoreThanTwoSlowMembers) {
   EXPECT_EQ(get_counter(expect_success(), "member_slow"), 3);
 }
 
+TEST_F(RoundBalanceTest, SlowWorkerSendsWhatItCanOfItsInput) {
+  // It sends whole files, and each dataset has one on each disk.
+  pb::JobRequest sort_request = make_sort_request("sort", "", "output");
+  sort_request.mutable_sort()->set_exchange_route(pb::ExchangeRoute::grouped);
+  for (const char* name : {"first", "second", "third", "fourth"}) {
+    pb::JobRequest request = make_generate_request(name, kBalancedRecordCount / 4, /*replica_count=*/0);
+    request.mutable_generate()->set_parity(true);
+    cluster_.run_job(request);
+    sort_request.mutable_sort()->add_inputs(name);
+  }
+  ModelWorker& worker = cluster_.get_worker(1);
+  worker.load.slow_part = pb::Slowness::cpu;
+  worker.load.slowdown_factor = 3;
+  get_leader().submit_job(sort_request);
+  const pb::JobStatus status = expect_success();
+  EXPECT_EQ(get_counter(status, "member_slow"), 1);
+  EXPECT_GT(cluster_.world.path_counts["scan_only_record"], 0);
+  EXPECT_LT(cluster_.world.path_counts["scan_only_record"], kBalancedRecordCount / kBalancedWorkerCount);
+  EXPECT_EQ(status.nodes(1).output_record_count(), 0);
+}
+
+TEST_F(RoundBalanceTest, DrainingWorkerThatStopsIsNotAwaited) {
+  generate_records(/*has_parity=*/true);
+  submit_sort();
+  cluster_.run_until("the scan has begun",
+                     [&] { return cluster_.get_worker(0).get_round_progress().scanned_record_count() > 0; });
+  get_leader().set_node_draining("w1", true);
+  cluster_.stop_worker(1);
+  wait_for_event("member_lost");
+  EXPECT_EQ(cluster_.counters["worker_lost"], 0);
+  expect_success();
+}
+
+TEST_F(RoundBalanceTest, EarlyLossGivesNewGroups) {
+  for (const auto& worker : cluster_.world.workers) {
+    worker->rack = fmt::format("rack{}", worker->index % 2);
+    cluster_.restart_worker(worker->index);
+  }
+  set_scans_paused(true);
+  cluster_.run_for(1);
+  generate_records(/*has_parity=*/true);
+  submit_sort();
+  cluster_.run_until("the round has ranges",
+                     [&] { return cluster_.get_worker(0).get_round_phase() == pb::RoundProgress::exchange; });
+  cluster_.stop_worker(1);
+  wait_for_event("recovery_round");
+  set_scans_paused(false);
+  EXPECT_EQ(get_counter(expect_success(), "merge_groups"), 2);
+}
+
 TEST_F(RoundBalanceTest, DirectRoundEndsForWorkersThatJoinEarly) {
   start_sort_without_some_workers(pb::ExchangeRoute::direct);
+  set_scans_paused(true);
   restart_stopped_workers();
+  wait_for_event("workers_joined");
+  set_scans_paused(false);
   const pb::JobStatus status = expect_success();
   EXPECT_EQ(get_counter(status, "workers_joined"), 1);
   EXPECT_GT(status.nodes(7).output_record_count(), 0);

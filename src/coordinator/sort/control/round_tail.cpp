@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMaxLateSenderCount = 2;
 // A slice is scanned again as a whole, although the late sender may have only a part of it left.
 constexpr double kRescanFactor = 2;
+// The backlog lacks the chunks that a sender has begun to read, which are about this much work.
+constexpr double kBufferedSeconds = 1;
 
 RoundTail describe_distribution_tail(const plan::SortShape& shape, const RoundMembers& members,
                                      double elapsed_seconds) {
@@ -34,8 +36,10 @@ RoundTail describe_distribution_tail(const plan::SortShape& shape, const RoundMe
   // All members share a rebuild, whereas a replica has one reader.
   const double time_factor =
       shape.input_column_count > 0 ? kRescanFactor * shape.input_column_count / finished_count : 1;
-  for (TailMember& member : tail.members)
+  for (TailMember& member : tail.members) {
+    member.remaining_record_count += kBufferedSeconds * tail.typical_rate;
     member.takeover_seconds = time_factor * member.remaining_record_count / tail.typical_rate;
+  }
   return tail;
 }
 

@@ -69,6 +69,7 @@ void FaultInjector::inject_fault() {
     default:
       if (!only_faulty_index_ && world_.choose_percent(25)) return inject_fatal_fault(index);
       worker.load.slow_part = index % 2 == 0 ? pb::Slowness::link : pb::Slowness::cpu;
+      worker.load.slowdown_factor = index % 4 < 2 ? 3 : 30;
       return record_fault("slow_part", [&worker] { worker.load.slow_part.reset(); });
   }
 }

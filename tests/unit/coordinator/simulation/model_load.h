@@ -9,10 +9,8 @@ namespace pipesort::coordinator::simulation {
 // The load counters and probe results of a worker whose link or processor may be slow.
 class ModelLoad {
  public:
-  static constexpr int kSlowdownFactor = 30;
-
   // Returns whether the worker's rounds advance in this substep.
-  bool take_turn() { return !slow_part || ++turn_count_ % kSlowdownFactor == 0; }
+  bool take_turn() { return !slow_part || ++turn_count_ % slowdown_factor == 0; }
 
   // Returns the counters at `seconds`. A healthy part moves `bytes_per_second`, which is zero without a round.
   const pb::NodeLoad& measure_load(double seconds, double bytes_per_second) {
@@ -22,8 +20,8 @@ class ModelLoad {
     for (pb::PartLoad* part : {load_.mutable_cpu(), load_.mutable_send(), load_.mutable_receive()}) {
       // A slow processor makes transfers late too.
       const bool is_late = slow_part == pb::Slowness::cpu || (slow_part && part != load_.mutable_cpu());
-      const double byte_count = bytes_per_second * elapsed_seconds / (slow_part ? kSlowdownFactor : 1);
-      const double busy_fraction = is_late ? 1 : kHealthyBusyFraction / (slow_part ? kSlowdownFactor : 1);
+      const double byte_count = bytes_per_second * elapsed_seconds / (slow_part ? slowdown_factor : 1);
+      const double busy_fraction = is_late ? 1 : kHealthyBusyFraction / (slow_part ? slowdown_factor : 1);
       part->set_bytes(part->bytes() + static_cast<std::uint64_t>(byte_count));
       part->set_busy_seconds(part->busy_seconds() + busy_fraction * elapsed_seconds);
       part->set_queue_seconds(part->queue_seconds() + (is_late ? kLateQueueLength : busy_fraction) * elapsed_seconds);
@@ -33,12 +31,13 @@ class ModelLoad {
 
   pb::ProbeResult run_probe(double link_bytes_per_second) const {
     pb::ProbeResult result;
-    result.set_bytes_per_second(link_bytes_per_second / (slow_part ? kSlowdownFactor : 1));
+    result.set_bytes_per_second(link_bytes_per_second / (slow_part ? slowdown_factor : 1));
     result.set_bytes_per_cpu_second(link_bytes_per_second);
     return result;
   }
 
   std::optional<pb::Slowness::Part> slow_part;
+  int slowdown_factor = 30;
 
  private:
   static constexpr double kHealthyBusyFraction = 0.5;
