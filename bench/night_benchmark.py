@@ -67,7 +67,7 @@ def draw_faults(seed: int, profile: Profile, arguments: argparse.Namespace) -> l
         worker = generator.choice([index for index in range(arguments.nodes) if index not in faulty_workers])
         seconds = round(generator.uniform(0.6, 0.85) * profile.compute_two_pass_seconds())
         faults.append(Fault("destroy", {"worker": worker}, seconds))
-    return [fault for fault in faults if fault.name not in arguments.without] + arguments.fault
+    return [*(fault for fault in faults if fault.name not in arguments.without), *arguments.fault]
 
 
 def compute_uplink_rate(profile: Profile, node_count: int, rack_count: int) -> float:
