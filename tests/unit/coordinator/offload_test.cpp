@@ -79,6 +79,20 @@ TEST(OffloadTest, OffloadMakesUpForTheLag) {
   EXPECT_DOUBLE_EQ(get_fraction(0.1), 1);
 }
 
+TEST(OffloadTest, SlowerDisksThatKeepUpWithTheUplinksDoNotLag) {
+  EXPECT_THAT(list_lagging_indexes(100, {{0.5, 85}, {0.5, 75}, {0.5, 75}}), IsEmpty());
+}
+
+TEST(OffloadTest, OffloadDoesNotMakeTheLinkTheBottleneck) {
+  std::vector<MergeProgress> members = make_merges(12, {{0.5, 12}, {0.5, 0.1}});
+  members[0].link_seconds = 8;
+  members[0].copy_count = 1;
+  // Disks and link then both need 12 s for a whole range.
+  EXPECT_DOUBLE_EQ(find_lagging_members(members).at(0).offload_fraction, 0.5);
+  members[0].link_seconds = 30;
+  EXPECT_EQ(find_lagging_members(members).at(0).offload_fraction, 0);
+}
+
 TEST(OffloadTest, OffloadEndsWhenTheDiskRecovers) {
   std::vector<MergeProgress> members = make_merges(10, {{0.25, 10}, {0.25, 10}, {0.25, 10}});
   members[0].is_offloading = true;

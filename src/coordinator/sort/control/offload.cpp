@@ -13,8 +13,9 @@ namespace {
 // An offloaded partition depends on more machines, so the lag must exceed this time and this part of the whole merge.
 constexpr double kMinLagSeconds = 1;
 constexpr double kMinLagFraction = 0.025;
-// A member whose disks are less busy is limited by something else.
-constexpr double kMinBusyFraction = 0.5;
+// A member whose disks are less busy is limited by something else, such as the uplinks, although they may be slower
+// than the others.
+constexpr double kMinBusyFraction = 0.9;
 // Progress is counted in whole requests, so the disk time says little before this part of the merge.
 constexpr double kMinMeasuredFraction = 0.25;
 // Equal members differ by less than this part of their work, through sampling errors.
@@ -32,6 +33,14 @@ double project_disk_seconds(const MergeProgress& member) {
   const double fraction = member.merged_fraction + member.reread_fraction;
   if (fraction == 0) return HUGE_VAL;
   return member.disk_seconds / fraction * (1 + member.reread_fraction + member.pending_reread_fraction);
+}
+
+// Returns the offload at which the member's link would need as long for the rest as its disks.
+double find_max_offload_fraction(const MergeProgress& member) {
+  if (member.merged_fraction >= 1 || member.link_seconds == 0) return 1;
+  const double disk_seconds = member.remaining_seconds / (1 - member.merged_fraction);
+  const double link_seconds = member.link_seconds * member.copy_count;
+  return std::clamp((disk_seconds - link_seconds) / (member.output_seconds + member.link_seconds), 0.0, 1.0);
 }
 
 template <typename Projection>
@@ -93,6 +102,9 @@ std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, cons
                       .is_offloading = plan.offloads().contains(index) && plan.offloads().at(index).fraction() > 0});
     predict_remaining_work(progress, rates, typical_rate, static_cast<double>(range_count * shape.record_size), shape,
                            merges.back());
+    if (const double rate = workers.at(members.get_name(index)).hardware.link_bytes_per_second(); rate > 0)
+      merges.back().link_seconds = static_cast<double>(range_count * shape.record_size) / rate;
+    merges.back().copy_count = shape.has_output_parity ? 1 : shape.output_replica_count - 1;
   }
   return merges;
 }
@@ -155,7 +167,9 @@ std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> m
     if (lag_seconds <= min_seconds && !member.is_offloading) continue;
     const double needed_seconds =
         std::min(lag_seconds / (1 - member.merged_fraction), kMaxCatchUpFactor * excess_seconds);
-    const double fraction = lag_seconds > 0 ? std::min(1.0, needed_seconds / member.output_seconds) : 0;
+    const double fraction =
+        lag_seconds > 0 ? std::clamp(needed_seconds / member.output_seconds, 0.0, find_max_offload_fraction(member))
+                        : 0;
     lagging_members.push_back(
         {member.member_index, lag_seconds, std::round(kOffloadStepCount * fraction) / kOffloadStepCount});
   }

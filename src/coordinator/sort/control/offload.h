@@ -29,6 +29,9 @@ struct MergeProgress {
   double output_seconds = 0;
   bool has_slow_disk = false;
   bool is_offloading = false;
+  // What its link needs to send the whole range once, or zero if unknown, and how often it does that for protection.
+  double link_seconds = 0;
+  double copy_count = 0;
 };
 
 struct LaggingMember {
