@@ -208,6 +208,9 @@ std::uint64_t SendMachine::get_upcoming_read_bytes(std::size_t disk_index) const
 }
 
 std::uint64_t SendMachine::get_remaining_bytes() const {
+  // Such a sender is usually slow, so it could not catch up if it had to wait until the others have as little left.
+  if (input_.get_spec().kind() == pb::distribution_round && input_.get_spec().group().store_id() == 0)
+    return UINT64_MAX;
   std::uint64_t bytes = queue_.count_share_records() * input_.get_spec().record_size();
   for (std::size_t index = 0; index < disks_.size(); ++index) bytes += queue_.get_queued_bytes(index, marker_);
   return bytes;

@@ -79,7 +79,8 @@ class SendMachine {
   // disks should finish together. With lead steps they are only the reads in those, because the disks with the most to
   // read change every few steps.
   std::uint64_t get_upcoming_read_bytes(std::size_t disk_index) const;
-  // Returns the bytes of the reads that are due before the next marker, and have not started.
+  // Returns the bytes of the reads that are due before the next marker, and have not started. Receivers serve the
+  // senders with the most first, so a member that only scans in a distribution round returns the maximum.
   std::uint64_t get_remaining_bytes() const;
   // Returns, for each disk, the bytes of the first reads that it has not started.
   std::vector<double> list_first_read_bytes() const;

@@ -81,7 +81,7 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
     EXPECT_TRUE(counters[kind] > 0 || GetParam() != pb::ExchangeRoute::deferred) << kind;
   }
   for (const char* kind : {"range_truncated", "buckets_lost", "buckets_discarded", "piece_incomplete",
-                           "incomplete_record_dropped", "several_groups"}) {
+                           "incomplete_record_dropped", "several_groups", "member_late", "merge_interrupted"}) {
     EXPECT_TRUE(counters[kind] > 0 || GetParam() != pb::ExchangeRoute::grouped) << kind;
   }
   for (const char* kind : {"bad_replica",

@@ -133,6 +133,8 @@ bool ModelRound::advance() {
   }
   if (result_ || !machine.has_result()) return has_changes;
   result_ = machine.get_result();
+  if (piece_receiver_ && !member_.holder)
+    member_.world.path_counts["scan_only_record"] += result_->scan_tally().record_count();
   member_.world.path_counts["range_truncated"] +=
       std::ranges::count(result_->finished_ranges(), true, &pb::FinishedRange::is_truncated);
   if (result_->finished_ranges_size() > 1) ++member_.world.path_counts["several_ranges_merged"];

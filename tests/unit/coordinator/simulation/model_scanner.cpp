@@ -45,7 +45,7 @@ void ModelScanner::advance() {
   }
   if (member_.spec.input_unit_bytes() > 0 && world.choose_percent(30)) serve_read();
   std::erase_if(chunks_, [&](const BufferedRead& chunk) {
-    const bool is_sent = sender_.may_send(chunk.read) &&
+    const bool is_sent = !member_.worker.is_scan_paused && sender_.may_send(chunk.read) &&
                          member_.exchange.get_queued_page_count() < max_queued_page_count_ && world.choose_percent(70);
     if (is_sent) partition_chunk(chunk);
     return is_sent;
