@@ -280,6 +280,13 @@ SortAdmission SortJob::admit_round(pb::RoundPlan& plan) {
   plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults());
   const std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
   SortAdmission admission = plan_exchange(receivers);
+  // Only a distribution round is cheap to end if a slow sender lags.
+  if (const pb::Prediction& prediction = admission.model.prediction;
+      prediction.exchange_route() == pb::ExchangeRoute::grouped && !plan.rebuilt_shares().empty()) {
+    pb::RoundPlan extended_plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults(),
+                                             plan::get_scan_seconds(prediction));
+    if (list_receivers(extended_plan, context_.get_workers()) == receivers) plan = std::move(extended_plan);
+  }
   exclude_full_disks(admission.full_disks, context_.get_workers(), plan);
   if (!admission.full_disks.empty()) {
     const auto& [worker, disk_index] = *admission.full_disks.begin();

@@ -91,8 +91,10 @@ PieceTable BucketHolders::prepare_round(WorkerList receivers) {
   if (has_buckets()) {
     add_missing_holders(receivers, *progress_.mutable_buckets());
     const UnfinishedRanges unfinished = find_unfinished_ranges(progress_);
-    const std::string obstacle =
-        find_obstacle(progress_.buckets(), unfinished, parameters_.partition_control.is_active());
+    std::string obstacle = find_obstacle(progress_.buckets(), unfinished, parameters_.partition_control.is_active());
+    if (obstacle.empty() && progress_.finished_ranges().empty() &&
+        is_regrouping_faster(progress_.buckets(), 1 - get_unscanned_fraction()))
+      obstacle = "they have few records yet, and the groups no longer fit their ranges";
     if (obstacle.empty()) {
       start_new_holders(receivers);
       // The holders delete those rounds, whose reports a new leader therefore must not await.

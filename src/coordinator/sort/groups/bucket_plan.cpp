@@ -16,6 +16,8 @@ namespace {
 // A group that has kept less of its members than this, relative to all groups, would delay the sort more than a new
 // distribution does. Its lost pieces come from half of the input anyway.
 constexpr double kMinGroupFillFactor = 0.6;
+// A smaller difference between the groups is within the error of their ranges.
+constexpr double kMaxRegroupedFill = 0.99;
 
 std::vector<pb::NodeHardware> list_usable_hardware(WorkerList workers) {
   std::vector<pb::NodeHardware> nodes;
@@ -153,6 +155,14 @@ std::string find_obstacle(const pb::BucketPlan& buckets, const UnfinishedRanges&
     }
   }
   return "";
+}
+
+// The emptiest group sets the time of the merge, which is at least that of the distribution. The new sample and the
+// errors of this estimate get half of the gain.
+bool is_regrouping_faster(const pb::BucketPlan& buckets, double held_fraction) {
+  const double mean_fill = static_cast<double>(buckets.holders_size()) /
+                           std::reduce(buckets.group_sizes().begin(), buckets.group_sizes().end());
+  return (1 + 2 * held_fraction) * std::ranges::min(list_group_fills(buckets)) < kMaxRegroupedFill * mean_fill;
 }
 
 bool remove_incomplete_rounds(std::span<const pb::KeyRange> unfinished_ranges, pb::BucketPlan& buckets) {

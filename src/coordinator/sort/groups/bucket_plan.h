@@ -32,6 +32,10 @@ std::vector<pb::KeyRange> list_group_ranges(const pb::BucketPlan& buckets,
 // nothing. If `keeps_partitions`, only the worker that has begun a partition may continue it.
 std::string find_obstacle(const pb::BucketPlan& buckets, const UnfinishedRanges& unfinished, bool keeps_partitions);
 
+// Returns whether new groups, whose ranges fit their present members, save more than the loss of the pieces costs.
+// Those are `held_fraction` of the input, and no output is finished.
+bool is_regrouping_faster(const pb::BucketPlan& buckets, double held_fraction);
+
 // Removes from each holder the rounds that lack records of its group's `unfinished_ranges`, because those were finished
 // then, and returns whether there were any. Removes the distributions that no holder has.
 bool remove_incomplete_rounds(std::span<const pb::KeyRange> unfinished_ranges, pb::BucketPlan& buckets);

@@ -65,6 +65,15 @@ std::vector<plan::BucketPart> list_bucket_parts(const pb::SortProgress& progress
   return parts;
 }
 
+// Returns the number of members that get ranges, which are all of them if all have merged late.
+std::size_t move_late_members_last(const pb::SortProgress& progress, std::vector<std::uint32_t>& member_indexes) {
+  const auto end = std::stable_partition(member_indexes.begin(), member_indexes.end(), [&](std::uint32_t index) {
+    const auto faults = progress.worker_faults().find(progress.round().members(static_cast<int>(index)).worker());
+    return faults == progress.worker_faults().end() || !faults->second.has_merged_late();
+  });
+  return end != member_indexes.begin() ? end - member_indexes.begin() : member_indexes.size();
+}
+
 }  // namespace
 
 void select_merge_ranges(const SortParameters& parameters, const PieceTable& pieces,
@@ -78,10 +87,12 @@ void select_merge_ranges(const SortParameters& parameters, const PieceTable& pie
       bytes_per_record * static_cast<double>(parameters.shape.record_count - count_finished_records(progress)));
 
   std::vector<std::vector<plan::BucketPart>> parts_by_group;
+  std::vector<std::vector<std::uint32_t>> members_by_group;
   std::uint32_t step_count = 1;
   for (std::uint32_t group_index = 0; std::cmp_less(group_index, progress.buckets().group_sizes_size());
        ++group_index) {
-    const std::vector<std::uint32_t> member_indexes = list_group_members(round, group_index);
+    std::vector<std::uint32_t>& all_indexes = members_by_group.emplace_back(list_group_members(round, group_index));
+    const auto member_indexes = std::span(all_indexes).first(move_late_members_last(progress, all_indexes));
     std::vector<plan::BucketPart>& parts = parts_by_group.emplace_back(
         list_bucket_parts(progress, unfinished, pieces, group_index, member_indexes, keeps_partitions));
     if (parts.empty()) continue;
@@ -104,7 +115,7 @@ void select_merge_ranges(const SortParameters& parameters, const PieceTable& pie
   while (cuts.ranges_size() < round.members_size()) cuts.add_ranges();
   std::vector<pb::KeyRange> ranges;
   for (std::uint32_t group_index = 0; group_index < parts_by_group.size(); ++group_index)
-    plan::add_merge_ranges(parts_by_group[group_index], list_group_members(round, group_index), ranges, cuts);
+    plan::add_merge_ranges(parts_by_group[group_index], members_by_group[group_index], ranges, cuts);
   std::ranges::sort(ranges, {}, [](const pb::KeyRange& range) -> const std::string& { return range.lower(); });
   round.mutable_ranges()->Add(ranges.begin(), ranges.end());
 }
