@@ -12,12 +12,12 @@ namespace {
 
 constexpr std::size_t kMaxKeysFileBytes = kGiB;
 
-void add_field_names(std::string_view list, pb::RecordFilter& filter) {
+void add_field_names(std::string_view list, google::protobuf::RepeatedPtrField<std::string>& names) {
   for (std::size_t offset = 0; offset <= list.size();) {
     std::string_view name = list.substr(offset, list.find(',', offset) - offset);
     offset += name.size() + 1;
     name.remove_prefix(std::min(name.find_first_not_of(' '), name.size()));
-    filter.add_fields(parse_utf8_string(std::string(name.substr(0, name.find_last_not_of(' ') + 1))));
+    names.Add(parse_utf8_string(std::string(name.substr(0, name.find_last_not_of(' ') + 1))));
   }
 }
 
@@ -41,8 +41,20 @@ void add_filter_options(Command command, pb::RecordFilter& filter) {
                      });
   command
       .add_option("--fields", "FIELD,...", "Keep only these fields, in this order",
-                  [&filter](const std::string& list) { add_field_names(list, filter); })
+                  [&filter](const std::string& list) { add_field_names(list, *filter.mutable_fields()); })
       .allow_repeats();
+}
+
+void add_sort_filter_options(Command command, pb::RecordFilter& filter) {
+  add_filter_options(command, filter);
+  command.add_flag("--hex", "The file of --omit-keys-from has the fields' bytes in hex",
+                   [&filter] { filter.set_has_hex_keys(true); });
+  command
+      .add_option("--sum", "FIELD", "Write one record for each key, with the exact sum of this field; repeatable",
+                  [&filter](const std::string& list) { add_field_names(list, *filter.mutable_sum_fields()); })
+      .allow_repeats();
+  command.add_flag("--count", "Write one record for each key, with the number of its records",
+                   [&filter] { filter.set_counts_records(true); });
 }
 
 std::string read_keys_file(const std::string& path) { return read_option_file(path, kMaxKeysFileBytes); }

@@ -9,6 +9,9 @@ namespace pipesort::cli {
 // Adds --where, --omit-keys-from and --fields. `filter` must outlive the parser.
 void add_filter_options(Command command, pb::RecordFilter& filter);
 
+// Also adds --hex, --sum and --count.
+void add_sort_filter_options(Command command, pb::RecordFilter& filter);
+
 // Returns the contents of the file of --keys-from or --omit-keys-from. Throws InvalidInputError.
 std::string read_keys_file(const std::string& path);
 

@@ -174,8 +174,11 @@ std::string format_job_result(const pb::JobStatus& status) {
   if (status.is_unchanged()) text += ", unchanged";
   if (status.state() == pb::JobStatus::succeeded) {
     if (status.record_count() > 0) text += fmt::format(", {} records", status.record_count());
-    if (status.request().sort().unique() != pb::keep_all)
+    if (status.request().sort().has_filter()) text += fmt::format(", {} read", status.input_record_count());
+    if (status.request().sort().unique() != pb::keep_all || status.request().sort().has_filter())
       text += fmt::format(", {} dropped", status.dropped_record_count());
+    if (const pb::UnmatchedKeys& keys = status.unmatched_keys(); keys.unmatched_count() > 0)
+      text += fmt::format(", {} of {} omitted keys without records", keys.unmatched_count(), keys.key_count());
     if (!status.checksum().empty()) text += ", checksum " + status.checksum();
     if (status.recovery_round_count() > 0) text += fmt::format(", recovery rounds: {}", status.recovery_round_count());
     if (status.counters().contains("parity_reduced")) text += ", survives only one lost domain until repair";

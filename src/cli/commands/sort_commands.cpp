@@ -63,6 +63,8 @@ void add_sort_command(Context& context, Command root) {
       .require();
   add_key_option(command, *request.mutable_key(), "the key of the sorted INPUTs, or else 0:10");
   add_unique_option(command, [&request](pb::UniqueMode mode) { request.set_unique(mode); });
+  const auto filter = std::make_shared<pb::RecordFilter>();
+  add_sort_filter_options(command, *filter);
   add_output_dataset_options(command, request,
                              "--parity from 5 failure domains on, otherwise 2; never less safe than INPUT");
   command.add_option("--group-prefix", "N",
@@ -79,10 +81,14 @@ void add_sort_command(Context& context, Command root) {
   schema_options->declare(command, " (default: that of the INPUTs)");
   const auto dry_run = std::make_shared<bool>();
   command.add_flag("--dry-run", "Check the request and predict its time, without running it", *dry_run);
-  command.set_action([&context, arguments, schema_options, dry_run] {
+  command.set_action([&context, arguments, filter, schema_options, dry_run] {
     require_input(list_inputs(arguments->request.sort()).front());
     if (const std::optional<pb::Schema> schema = schema_options->load(/*record_size=*/0))
       *arguments->request.mutable_sort()->mutable_schema() = *schema;
+    if (record::RecordFilter::is_needed(*filter)) {
+      record::validate_job_filter(*filter);
+      *arguments->request.mutable_sort()->mutable_filter() = *filter;
+    }
     if (!*dry_run) return run_job(context, *arguments);
     const pb::Prediction prediction = context.get_api().plan_job(arguments->request);
     context.print_result(prediction, format_prediction(prediction));
@@ -131,6 +137,7 @@ void run_sort_file(Context& context, const SortFileArguments& arguments) {
   key = record::resolve_key_names(schema, key);
   if (key.empty()) key.Add()->set_length(options.key.front().length);
   options.key = record::convert_key_fields(key);
+  record::validate_unique_mode(arguments.filter, options.unique);
   std::optional<record::RecordFilter> filter;
   if (record::RecordFilter::is_needed(arguments.filter))
     options.filter = &filter.emplace(arguments.filter, schema, key);
@@ -144,18 +151,21 @@ void run_sort_file(Context& context, const SortFileArguments& arguments) {
   const sort::FileSortResult result = sort_file_with_progress(context, options);
   warn_of_unmatched_keys("--omit-keys-from", result.unmatched_omitted_keys);
   if (uses_stdout) return;
-  const bool may_drop =
-      options.unique != pb::keep_all || arguments.filter.has_condition() || arguments.filter.has_omitted_keys();
+  const bool may_drop = options.unique != pb::keep_all || record::RecordFilter::may_drop(arguments.filter);
   context.print_committed_result(
       format_json(Json{{"state", "succeeded"},
                        {"record_count", result.tally.record_count},
+                       {"input_record_count", result.input_record_count},
                        {"dropped_record_count", result.dropped_record_count},
                        {"checksum", result.tally.format_checksum()},
                        {"elapsed_seconds", result.elapsed_seconds},
                        {"run_count", result.run_count},
                        {"spilled_bytes", result.spilled_bytes},
                        {"reread_bytes", result.reread_bytes}}),
-      fmt::format("sorted {} records{} in {}, checksum {}\n", result.tally.record_count,
+      fmt::format("sorted {} records{}{} in {}, checksum {}\n", result.tally.record_count,
+                  record::Aggregation::is_needed(arguments.filter)
+                      ? fmt::format(" with the totals of {}", result.input_record_count - result.dropped_record_count)
+                      : "",
                   may_drop ? fmt::format(", {} dropped,", result.dropped_record_count) : "",
                   format_duration(Seconds(result.elapsed_seconds)), result.tally.format_checksum()));
 }
@@ -187,9 +197,7 @@ void add_sort_file_command(Context& context, Command root) {
   SortFileFormats::declare(command, options);
   add_key_option(command, arguments->key);
   add_unique_option(command, [&options](pb::UniqueMode mode) { options.unique = mode; });
-  add_filter_options(command, arguments->filter);
-  command.add_flag("--hex", "The file of --omit-keys-from has the fields' bytes in hex",
-                   [arguments] { arguments->filter.set_has_hex_keys(true); });
+  add_sort_filter_options(command, arguments->filter);
   command.add_option("--memory", "SIZE", "Limit for the whole process (default: 256MiB)", options.memory_bytes,
                      parse_size);
   command.add_option("--threads", "T", "Sorting threads (default: one per CPU, up to 8)", options.thread_count,

@@ -1,5 +1,6 @@
 #include "coordinator/core/lease_table.h"
 
+#include "coordinator/core/literals.h"
 #include "util/random_id.h"
 
 namespace pipesort::coordinator {
@@ -48,7 +49,7 @@ pb::ReadLease LeaseTable::stage_lease(DatasetPin dataset, const std::string& cli
   lease.grant.set_leader_revision(term_.leader_revision);
   lease.grant.set_granted_count(++granted_count_);
   pb::ReadLease reply = renew_lease(record.lease_id());
-  *reply.mutable_manifest() = *lease.dataset->get_manifest();
+  *reply.mutable_manifest() = hide_literals(*lease.dataset->get_manifest());
   lease.placement_version = lease.dataset->acknowledge_placement();
   return reply;
 }
@@ -61,7 +62,7 @@ pb::ReadLease LeaseTable::renew_lease(std::uint64_t lease_id, const pb::LeaseUpd
   pb::ReadLease reply;
   const bool has_moved =
       update.has_placement_version() && update.placement_version() != lease.dataset->get_header().placement_version();
-  if (has_moved || update.needs_manifest()) *reply.mutable_manifest() = *lease.dataset->get_manifest();
+  if (has_moved || update.needs_manifest()) *reply.mutable_manifest() = hide_literals(*lease.dataset->get_manifest());
   if (update.has_placement_version()) lease.placement_version = lease.dataset->acknowledge_placement();
   reply.set_lease_id(lease_id);
   reply.set_ttl_seconds(term_.options.lease_ttl_seconds);

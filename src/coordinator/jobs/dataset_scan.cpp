@@ -43,9 +43,9 @@ void DatasetScan::scan_pending_sections() {
   }
   for (const auto& [worker, sections] : assign_sections(manifest_, std::move(pending), workers, readers)) {
     pb::DatasetTaskSpec& spec = get_or_add_spec(specs, worker, manifest_->header());
+    *spec.mutable_scan() = task_;
     *spec.mutable_scan()->mutable_key() = key_;
     spec.mutable_scan()->set_requires_distinct_keys(requires_distinct_keys_);
-    spec.mutable_scan()->set_hashes_multiset(hashes_multiset_);
     add_sections(spec, *spec.mutable_scan()->mutable_sections(), sections, workers);
   }
   tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) { handle_outcomes(outcomes); });
@@ -85,6 +85,7 @@ std::vector<ScanSummary> DatasetScan::combine_results() const {
     if (section.first_record() == 0) summary.first_key = result.first_key();
     summary.last_key = result.last_key();
     summary.multiset_hash += result.multiset_hash();
+    summary.reference_tally += record::Tally::from_message(result.reference_tally());
     summary.tally += record::Tally::from_message(result.tally());
   }
   return summaries;

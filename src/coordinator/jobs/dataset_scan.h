@@ -19,6 +19,8 @@ struct ScanSummary {
   std::string last_key;
   // Zero without DatasetScan::enable_multiset_hash().
   std::uint64_t multiset_hash = 0;
+  // As in pb::SectionResult.
+  record::Tally reference_tally;
 };
 
 // Reads a whole dataset on its holders, and checks its order. Sections of a lost worker or a bad replica are read again
@@ -35,8 +37,10 @@ class DatasetScan {
   // unreadable. With `first_ordinal`, which is that of the dataset's first record, the tallies have an ordinal_hash.
   void start(Callback on_done, std::optional<std::uint64_t> first_ordinal = std::nullopt);
 
-  // Must precede start().
-  void enable_multiset_hash() { hashes_multiset_ = true; }
+  // These must precede start(). The filters are as in pb::ScanTask.
+  void enable_multiset_hash() { task_.set_hashes_multiset(true); }
+  void set_applied_filter(const pb::SortFilter& filter) { *task_.mutable_applied_filter() = filter; }
+  void set_producing_filter(const pb::SortFilter& filter) { *task_.mutable_producing_filter() = filter; }
 
   double get_progress() const;
 
@@ -49,7 +53,8 @@ class DatasetScan {
   const ManifestPointer manifest_;
   const record::KeyFieldMessages key_;
   const bool requires_distinct_keys_;
-  bool hashes_multiset_ = false;
+  // The options that all tasks have.
+  pb::ScanTask task_;
   TaskGroup tasks_;
   RetryBudget retries_;
   Callback on_done_;

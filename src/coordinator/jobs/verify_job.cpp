@@ -4,6 +4,7 @@
 
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/dataset_scan.h"
+#include "record/query/aggregation.h"
 #include "record/schema/schema.h"
 #include "storage/files/manifest_layout.h"
 #include "util/request_lists.h"
@@ -11,9 +12,10 @@
 namespace pipesort::coordinator {
 namespace {
 
-record::Tally add_tallies(const std::vector<ScanSummary>& summaries) {
+record::Tally add_tallies(const std::vector<ScanSummary>& summaries,
+                          record::Tally ScanSummary::*tally = &ScanSummary::tally) {
   record::Tally total;
-  for (const ScanSummary& summary : summaries) total += summary.tally;
+  for (const ScanSummary& summary : summaries) total += summary.*tally;
   return total;
 }
 
@@ -41,21 +43,30 @@ class VerifyJob final : public Job {
       scan_.enable_multiset_hash();
       for (DatasetScan& scan : input_scans_) scan.enable_multiset_hash();
     }
-    input_subject_ = fmt::format("input {}", fmt::join(list_inputs(request), " + "));
+    if (dataset_->has_filter() && !inputs_.empty()) {
+      for (DatasetScan& scan : input_scans_) scan.set_applied_filter(dataset_->filter());
+      if (has_sums()) scan_.set_producing_filter(dataset_->filter());
+    }
+    input_subject_ =
+        fmt::format("{}input {}", dataset_->has_filter() ? "filtered " : "", fmt::join(list_inputs(request), " + "));
     // The constructor validates the key.
     if (!key_.empty()) const record::SortKeyFormat format(dataset_->header().record_size(), key_);
   }
 
   void start() override {
+    const std::uint32_t record_size =
+        dataset_->has_filter() ? dataset_->filter().schema().record_size() : dataset_->header().record_size();
     for (const ManifestPointer& input : inputs_) {
-      if (input->header().record_size() == dataset_->header().record_size()) continue;
-      throw ProofError("{} has record_size={}, but input {} has record_size={}", subject_,
-                       dataset_->header().record_size(), input->header().name(), input->header().record_size());
+      if (input->header().record_size() == record_size) continue;
+      throw ProofError("{} {} record_size={}, but input {} has record_size={}", subject_,
+                       dataset_->has_filter() ? "was filtered from" : "has", record_size, input->header().name(),
+                       input->header().record_size());
     }
     if (key_.empty()) context_.add_event("order_not_checked", subject_ + " has no sort key, and none was given");
     context_.set_phase("scan");
     scan_.start([this](const std::vector<ScanSummary>& summaries) {
       tally_ = add_tallies(summaries);
+      totals_tally_ = add_tallies(summaries, &ScanSummary::reference_tally);
       for (const ScanSummary& summary : summaries) multiset_hash_difference_ += summary.multiset_hash;
       compare_with_manifest(summaries);
       compare_with_inputs();
@@ -78,13 +89,17 @@ class VerifyJob final : public Job {
   }
 
  private:
+  bool has_sums() const { return record::Aggregation::is_needed(dataset_->filter().options()); }
+
   // Only a tally remains of the records that a sort has dropped.
   bool needs_multiset_hash() const {
-    return may_have_equal_crcs(dataset_->header()) && dataset_->header().dropped_tally().record_count() == 0;
+    return may_have_equal_crcs(dataset_->header()) && dataset_->header().dropped_tally().record_count() == 0 &&
+           !dataset_->has_filter();
   }
 
   bool needs_scan(const pb::Manifest& input) const {
-    return !input.header().has_checksum() || dataset_->has_input_ordinal_hash() || needs_multiset_hash();
+    return !input.header().has_checksum() || dataset_->has_input_ordinal_hash() || dataset_->has_filter() ||
+           needs_multiset_hash();
   }
 
   void compare_with_manifest(const std::vector<ScanSummary>& summaries) const {
@@ -115,11 +130,15 @@ class VerifyJob final : public Job {
       stored_tally += tally;
       if (!needs_scan(*input)) input_tally_ += tally;
     }
-    compare_input_tally(stored_tally, /*has_checksum=*/false);
+    if (!dataset_->has_filter()) compare_input_tally(stored_tally, /*has_checksum=*/false);
     scan_inputs(input_scans_.begin());
   }
 
   void scan_inputs(std::list<DatasetScan>::iterator scan) {
+    if (scan == input_scans_.end() && has_sums()) {
+      if (totals_tally_ == input_tally_) return context_.succeed();
+      throw ProofError("{} does not have the totals of {}", subject_, input_subject_);
+    }
     if (scan == input_scans_.end()) {
       compare_input_tally(input_tally_, /*has_checksum=*/true);
       if (multiset_hash_difference_ != 0) {
@@ -130,11 +149,13 @@ class VerifyJob final : public Job {
     context_.set_phase("scan_input");
     scan->start(
         [this, scan](const std::vector<ScanSummary>& summaries) {
-          input_tally_ += add_tallies(summaries);
+          scanned_input_count_ += add_tallies(summaries).record_count;
+          input_tally_ +=
+              add_tallies(summaries, dataset_->has_filter() ? &ScanSummary::reference_tally : &ScanSummary::tally);
           for (const ScanSummary& summary : summaries) multiset_hash_difference_ -= summary.multiset_hash;
           scan_inputs(std::next(scan));
         },
-        /*first_ordinal=*/input_tally_.record_count);
+        /*first_ordinal=*/scanned_input_count_);
   }
 
   void compare_input_tally(const record::Tally& input_tally, bool has_checksum) const {
@@ -155,7 +176,8 @@ class VerifyJob final : public Job {
     }
     if (input_tally.ordinal_hash == dataset_->input_ordinal_hash()) return;
     std::vector<std::uint64_t> hashes;
-    if (inputs_.size() == 1) hashes = storage::list_equivalent_ordinal_hashes(*inputs_[0], dataset_->header().key());
+    if (inputs_.size() == 1 && !dataset_->has_filter())
+      hashes = storage::list_equivalent_ordinal_hashes(*inputs_[0], dataset_->header().key());
     hashes.push_back(input_tally.ordinal_hash);
     const auto& sorted_hashes = dataset_->equivalent_ordinal_hashes();
     if (std::ranges::find_first_of(hashes, sorted_hashes) != hashes.end()) return;
@@ -172,7 +194,10 @@ class VerifyJob final : public Job {
   DatasetScan scan_;
   // Of the inputs for which needs_scan() holds. They run one after another.
   std::list<DatasetScan> input_scans_;
+  std::uint64_t scanned_input_count_ = 0;
+  // If the dataset has a filter, these are the results of record::ReferenceFilter.
   record::Tally input_tally_;
+  record::Tally totals_tally_;
   // That of the dataset minus those of the scanned inputs.
   std::uint64_t multiset_hash_difference_ = 0;
   std::optional<record::Tally> tally_;

@@ -50,8 +50,8 @@ void JobRunner::publish(pb::Manifest manifest) {
     const std::uint64_t record_count = cluster_.datasets.get_by_name(names.output)->get_header().tally().record_count();
     if (record_count > 0) {
       throw InvalidInputError(
-          "the input is empty, and would replace dataset {} with record_count={}; --allow-empty accepts that",
-          names.output, record_count);
+          "{} is empty, and would replace dataset {} with record_count={}; --allow-empty accepts that",
+          manifest.has_filter() ? "the filtered input" : "the input", names.output, record_count);
     }
   }
   header.set_format_version(storage::choose_format_version(manifest));
@@ -91,6 +91,7 @@ bool JobRunner::try_keep_result() {
   pb::JobStatus& status = *record_.mutable_status();
   status.set_record_size(succeeded->status().record_size());
   status.set_record_count(succeeded->status().record_count());
+  status.set_input_record_count(succeeded->status().input_record_count());
   status.set_dropped_record_count(succeeded->status().dropped_record_count());
   status.set_checksum(succeeded->status().checksum());
   keep_result();

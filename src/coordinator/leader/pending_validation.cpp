@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/sort/sort_admission.h"
+#include "record/query/record_filter.h"
 #include "record/schema/schema.h"
 #include "record/sort_key.h"
 #include "util/request_lists.h"
@@ -48,6 +49,13 @@ void validate_pending_request(const DatasetRegistry& datasets, const WorkerMap& 
     // The names may be those of a pending input's schema.
     sort.clear_key();
     has_known_key = false;
+  }
+  // Only the syntax of a filter can be checked without the input's schema and key.
+  if (has_pending_input && sort.has_filter()) {
+    record::validate_job_filter(sort.filter());
+    if (sort.filter().has_condition()) record::parse_condition(sort.filter().condition());
+    sort.clear_filter();
+    sort.clear_partition_like();
   }
   // The order of a pending input is unknown, so whatever the sort may inherit from it gets the least restrictive value.
   if (has_pending_input && !has_known_key) {

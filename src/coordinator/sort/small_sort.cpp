@@ -18,13 +18,20 @@ std::set<std::string> list_input_holders(const SortParameters& parameters) {
   return holders;
 }
 
+// Of the input or the output. It does not depend on what a filter keeps.
+std::uint64_t get_larger_size(const plan::SortShape& shape) {
+  return shape.get_input_record_count() * std::max(shape.record_size, shape.input_record_size);
+}
+
 plan::RoundShape make_largest_shape(const plan::SortShape& shape, std::span<const pb::NodeHardware> members) {
   const std::uint64_t unit_record_count =
       shape.has_output_parity ? plan::choose_parity_unit_record_count(members, shape.record_count, shape.record_size)
                               : 0;
   return {.record_size = shape.record_size,
+          .input_record_size = shape.input_record_size,
+          .filter_bytes = shape.filter_bytes,
           .member_count = members.size(),
-          .bytes_per_member = shape.record_count * shape.record_size / members.size(),
+          .bytes_per_member = get_larger_size(shape) / members.size(),
           .output_replica_count = shape.output_replica_count,
           .parity_unit_bytes = unit_record_count * shape.record_size,
           .input_unit_bytes = shape.input_unit_bytes,
@@ -51,7 +58,7 @@ std::vector<const WorkerInfo*> list_needed_members(const SortParameters& paramet
   const plan::SortShape& shape = parameters.shape;
   const std::set<std::string> names =
       list_unneeded_workers(workers, candidates,
-                            {.byte_count = shape.record_count * shape.record_size,
+                            {.byte_count = get_larger_size(shape),
                              .replica_count = shape.output_replica_count,
                              .has_parity = shape.has_output_parity,
                              .preferred_workers = list_input_holders(parameters),

@@ -10,6 +10,7 @@
 #include "coordinator/protection/rack_protection.h"
 #include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/inherited_order.h"
+#include "coordinator/sort/sort_filter.h"
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "plan/cost_model.h"
@@ -131,7 +132,7 @@ double find_rebuilt_fraction(const SortParameters& parameters, WorkerList worker
       record_count += static_cast<double>(entry.file->record_count());
     }
   }
-  return record_count / static_cast<double>(std::max<std::uint64_t>(1, parameters.shape.record_count));
+  return record_count / static_cast<double>(std::max<std::uint64_t>(1, parameters.shape.get_input_record_count()));
 }
 
 // Returns SortScenario::slow_sender_seconds.
@@ -161,7 +162,7 @@ DiskInputBytes sum_input_by_disk(const SortParameters& parameters) {
     if (entry.file->replicas().empty()) continue;
     const pb::Replica& replica = entry.file->replicas(0);
     bytes_by_disk[{replica.worker(), replica.disk_index()}] +=
-        static_cast<double>(entry.file->record_count() * parameters.shape.record_size);
+        static_cast<double>(entry.file->record_count() * parameters.shape.get_input_record_size());
   }
   return bytes_by_disk;
 }
@@ -243,7 +244,7 @@ std::string describe_uneven_input(const SortParameters& parameters, const Worker
   double disk_count = 0;
   for (const WorkerInfo* worker : list_writable_workers(workers))
     disk_count += static_cast<double>(worker->disks.size());
-  const double fraction = bytes / parameters.shape.get_bytes();
+  const double fraction = bytes / parameters.shape.get_input_bytes();
   if (fraction * disk_count < kUnevenInputFactor || bytes < kMinUnevenInputBytes) return "";
   return fmt::format("{} disk {}: holds {:.0f}% of the input, {:.1f} x its share", disk.first, disk.second,
                      100 * fraction, fraction * disk_count);
@@ -257,7 +258,6 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
       .inputs = resolve_sort_inputs(request, get_manifest), .key = request.key(), .unique = request.unique()};
   parameters.schema = request.schema();
   const record::SortKeyFormat format(parameters.inputs.front().manifest->header().record_size(), parameters.key);
-  parameters.partition_control = resolve_partition_control(request, format, get_manifest);
   parameters.files = list_sort_files(parameters.inputs);
   std::uint64_t record_count = 0;
   std::set<std::uint32_t> replica_counts;
@@ -285,6 +285,10 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
   describe_input_parity(parameters.inputs, parameters.shape);
   describe_compression(request, parameters.files, parameters.shape);
   mark_presorted_inputs(format.get_fields(), parameters.inputs, parameters.shape);
+  apply_sort_filter(request, workers, parameters);
+  update_sorted_record_count(progress, parameters);
+  parameters.partition_control =
+      resolve_partition_control(request, {parameters.shape.record_size, parameters.key}, get_manifest);
   return parameters;
 }
 
@@ -352,7 +356,7 @@ SortAdmission plan_shape_admission(const SortParameters& parameters, WorkerList 
   for (const std::vector<double>& disks : scenario.disk_input_bytes)
     placed_bytes += std::reduce(disks.begin(), disks.end());
   // The rest is rebuilt from parity, or scanned by members without a range.
-  if (placed_bytes < shape.get_bytes()) scenario.disk_input_bytes.clear();
+  if (placed_bytes < shape.get_input_bytes()) scenario.disk_input_bytes.clear();
   admission.model = plan::plan_sort(nodes, shape, scenario);
   if (!finished_record_count)
     check_recovery_memory(nodes, shape, unfinished_shape.covered_loss_count,

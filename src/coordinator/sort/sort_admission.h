@@ -20,8 +20,12 @@ namespace pipesort::coordinator {
 struct SortParameters {
   std::vector<SortInput> inputs;
   std::vector<SortFile> files;
+  // Of the output.
   record::KeyFieldMessages key;
+  // With sums it is `first`.
   pb::UniqueMode unique = pb::keep_all;
+  // Null without one.
+  std::shared_ptr<const pb::RoundFilter> filter;
   // Of the output. It has no fields if there is none.
   pb::Schema schema;
   plan::SortShape shape;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/sort/sort_filter.h"
+#include "record/query/kept_tally.h"
 #include "sort/partition/key_range.h"
 #include "sort/partition/ordinal_set.h"
 
@@ -35,18 +37,30 @@ pb::RoundResult make_scan_result(const pb::PresortedScan& scan) {
   return result;
 }
 
+void store_scan_tally(const record::Tally& tally, bool has_earlier_scan, pb::Tally& stored) {
+  if (has_earlier_scan)
+    check_same_tally("this scan of the input", tally, "an earlier scan", record::Tally::from_message(stored));
+  stored = tally.to_message();
+}
+
 }  // namespace
 
 bool update_input_tally(std::span<const pb::RoundResult* const> scans, const SortParameters& parameters,
                         pb::SortProgress& progress) {
-  const std::optional<record::Tally> tally = find_input_tally(scans, parameters.shape.record_count);
+  std::optional<record::Tally> tally = find_input_tally(scans, parameters.shape.get_input_record_count());
   if (!tally) return false;
   check_scanned_inputs(parameters.inputs, scans);
-  if (progress.has_input_tally()) {
-    check_same_tally("this scan of the input", *tally, "an earlier scan",
-                     record::Tally::from_message(progress.input_tally()));
+  if (parameters.filter) {
+    pb::FilterProgress& filter = *progress.mutable_filter();
+    const bool has_earlier_scan = filter.has_unfiltered_tally();
+    store_scan_tally(*tally, has_earlier_scan, *filter.mutable_unfiltered_tally());
+    record::KeptTally kept;
+    for (const pb::RoundResult* scan : scans) kept += record::KeptTally::from_message(scan->kept_tally());
+    filter.set_watched_record_count(kept.watched_record_count);
+    tally = kept.projected;
   }
-  *progress.mutable_input_tally() = tally->to_message();
+  const bool has_earlier_scan = progress.has_input_tally();
+  store_scan_tally(*tally, has_earlier_scan, *progress.mutable_input_tally());
   return true;
 }
 
@@ -61,7 +75,7 @@ void add_round_results(const RoundMembers& members, const SortParameters& parame
   // The members of a direct round have not tallied these records again.
   const pb::RoundResult earlier_scan = make_scan_result(progress.presorted_scan());
   if (progress.round().kind() == pb::direct_round) results.push_back(&earlier_scan);
-  update_input_tally(results, parameters, progress);
+  check_omitted_keys(parameters, results, update_input_tally(results, parameters, progress), progress);
   sort::add_presorted_scans(presorted_scans, *progress.mutable_presorted_scan());
   for (std::uint32_t index = 0; index < members.get_count(); ++index) {
     const std::optional<pb::RoundResult>& result = members.get_result(index);

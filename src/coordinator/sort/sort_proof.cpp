@@ -1,7 +1,9 @@
 #include "coordinator/sort/sort_proof.h"
 
+#include "coordinator/sort/sort_filter.h"
 #include "coordinator/sort/unique_keys.h"
 #include "record/order_checker.h"
+#include "record/query/aggregation.h"
 #include "sort/partition/key_range.h"
 #include "storage/files/manifest_layout.h"
 
@@ -99,6 +101,7 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
   pb::Manifest manifest;
   record::Tally output_tally;
   record::Tally dropped_tally;
+  record::Tally totals;
   std::vector<pb::KeyRange> ranges;
   const pb::FinishedRange* previous = nullptr;
   for (const pb::FinishedRange& finished : finished_ranges) {
@@ -106,6 +109,7 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
     ranges.push_back(finished.range());
     output_tally += record::Tally::from_message(finished.partition().tally());
     if (parameters.unique != pb::keep_all) dropped_tally += record::Tally::from_message(finished.dropped().tally());
+    totals += record::Tally::from_message(finished.dropped().totals());
     if (finished.partition().tally().record_count() == 0) continue;
     if (previous != nullptr) check_order(parameters, *previous, finished, ranges.size() - 1);
     previous = &finished;
@@ -117,8 +121,15 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
       !indexes.empty()) {
     throw ProofError("proof failed: a key at a bound of range {} has no record in the output", indexes.front());
   }
-  check_same_tally(dropped_tally.record_count > 0 ? "the output with the dropped records" : "the output",
-                   record::Tally(output_tally) += dropped_tally, "the input", input_tally);
+  if (has_sums(parameters)) {
+    record::prove_totals(input_tally.checksum, totals.checksum);
+    // It is of partial totals, which are no records of the input.
+    dropped_tally = {};
+  } else {
+    check_same_tally(dropped_tally.record_count > 0 ? "the output with the dropped records" : "the output",
+                     record::Tally(output_tally) += dropped_tally,
+                     parameters.filter ? "the filtered input" : "the input", input_tally);
+  }
 
   add_partitions(finished_ranges, manifest);
   pb::DatasetHeader& header = *manifest.mutable_header();
@@ -130,8 +141,10 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
   if (!parameters.schema.fields().empty()) *header.mutable_schema() = parameters.schema;
   header.set_unique(parameters.unique);
   if (dropped_tally.record_count > 0) manifest.set_input_ordinal_hash(input_tally.ordinal_hash);
-  manifest.add_equivalent_ordinal_hashes(input_tally.ordinal_hash);
-  if (parameters.inputs.size() == 1) {
+  if (!has_sums(parameters)) manifest.add_equivalent_ordinal_hashes(input_tally.ordinal_hash);
+  if (parameters.filter) {
+    *manifest.mutable_filter() = parameters.filter->definition();
+  } else if (parameters.inputs.size() == 1) {
     for (const std::uint64_t hash :
          storage::list_equivalent_ordinal_hashes(*parameters.inputs[0].manifest, parameters.key)) {
       if (manifest.equivalent_ordinal_hashes_size() < kMaxOrdinalHashCount)

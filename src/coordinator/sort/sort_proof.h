@@ -25,7 +25,7 @@ void check_scanned_inputs(std::span<const SortInput> inputs, std::span<const pb:
 
 // Returns the manifest of the output. Throws ProofError unless the ranges tile the key space, the records of each lie
 // inside it and follow those of the previous one, each dropped key is kept elsewhere, and the tallies of all kept and
-// dropped records add up to `input_tally`.
+// dropped records add up to `input_tally`, which is as in pb::SortProgress. With sums, the weights must be equal.
 pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges& finished_ranges,
                           const record::Tally& input_tally);
 

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "record/order_checker.h"
-#include "record/tally.h"
 
 namespace pipesort::coordinator {
 
@@ -50,18 +49,6 @@ std::vector<int> find_ranges_with_lost_keys(const record::KeyFieldMessages& key,
     if (ranges[index].partition().tally().record_count() > 0) keeper = &ranges[index];
   }
   return {indexes.begin(), indexes.end()};
-}
-
-void fill_unique_result(const google::protobuf::RepeatedPtrField<pb::FinishedRange>& ranges, pb::JobStatus& status) {
-  record::Tally tally;
-  std::uint64_t dropped_count = 0;
-  for (const pb::FinishedRange& finished : ranges) {
-    tally += record::Tally::from_message(finished.partition().tally());
-    dropped_count += finished.dropped().tally().record_count();
-  }
-  status.set_record_count(tally.record_count);
-  status.set_checksum(tally.format_checksum());
-  status.set_dropped_record_count(dropped_count);
 }
 
 }  // namespace pipesort::coordinator

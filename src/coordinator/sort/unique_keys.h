@@ -19,7 +19,4 @@ void place_quantiles_for_unique(const record::SortKeyFormat& format, pb::UniqueM
 std::vector<int> find_ranges_with_lost_keys(const record::KeyFieldMessages& key, pb::UniqueMode mode,
                                             const google::protobuf::RepeatedPtrField<pb::FinishedRange>& ranges);
 
-// Sets the record count and checksum to those of the output, and dropped_record_count.
-void fill_unique_result(const google::protobuf::RepeatedPtrField<pb::FinishedRange>& ranges, pb::JobStatus& status);
-
 }  // namespace pipesort::coordinator

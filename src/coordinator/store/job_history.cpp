@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "record/query/record_filter.h"
 #include "util/numeric.h"
 
 namespace pipesort::coordinator {
@@ -23,6 +24,9 @@ pb::JobStatus extract_detail(pb::JobStatus& status) {
     detail.mutable_request()->mutable_put()->mutable_source_paths()->Swap(
         status.mutable_request()->mutable_put()->mutable_source_paths());
   }
+  // JobRecord.argument_fingerprint stands for them from now on.
+  if (status.request().sort().has_filter())
+    record::remove_literals(*status.mutable_request()->mutable_sort()->mutable_filter());
   return detail;
 }
 

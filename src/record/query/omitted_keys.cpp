@@ -138,7 +138,7 @@ std::size_t OmittedKeys::find_slot(std::string_view canonical_key, std::uint32_t
 }
 
 // A large table exceeds the CPU's caches, so the slots of the whole batch are prefetched before the first is read.
-void OmittedKeys::drop_records(const std::byte* records, std::span<bool> is_kept) const {
+std::size_t OmittedKeys::drop_records(const std::byte* records, std::span<bool> is_kept, bool notes_matches) const {
   struct Probe {
     std::size_t offset;
     std::size_t size;
@@ -159,14 +159,34 @@ void OmittedKeys::drop_records(const std::byte* records, std::span<bool> is_kept
       __builtin_prefetch(&slots_[hash & (slots_.size() - 1)]);
     }
   }
+  std::size_t watched_count = 0;
   for (const Probe& probe : probes) {
     const std::string_view key = std::string_view(keys).substr(probe.offset, probe.size);
     const std::uint32_t number = slots_[find_slot(key, probe.hash)].entry_number;
     if (number == 0) continue;
-    if (entries_[number - 1].is_listed) is_kept[probe.record_index] = false;
+    if (entries_[number - 1].is_listed) {
+      is_kept[probe.record_index] = false;
+    } else {
+      ++watched_count;
+    }
     // A store for each record of a frequent key would move its cache line between the threads.
     std::atomic<bool>& has_records = has_records_[number - 1];
-    if (!has_records.load(std::memory_order_relaxed)) has_records.store(true, std::memory_order_relaxed);
+    if (notes_matches && !has_records.load(std::memory_order_relaxed))
+      has_records.store(true, std::memory_order_relaxed);
+  }
+  return watched_count;
+}
+
+std::string OmittedKeys::export_matches() const {
+  std::string matches(divide_rounding_up(entries_.size(), 8), '\0');
+  for (std::size_t index = 0; index < entries_.size(); ++index)
+    matches[index / 8] = static_cast<char>(matches[index / 8] | static_cast<int>(has_records_[index]) << index % 8);
+  return matches;
+}
+
+void OmittedKeys::import_matches(std::string_view matches) const {
+  for (std::size_t index = 0; index < std::min(entries_.size(), 8 * matches.size()); ++index) {
+    if ((matches[index / 8] >> index % 8 & 1) != 0) has_records_[index] = true;
   }
 }
 

@@ -14,8 +14,14 @@ class OmittedKeys {
   // `file` has the contents of the file. Throws InvalidInputError, which names a line only by its number.
   OmittedKeys(const pb::Schema& schema, const KeyFieldMessages& key, std::string_view file, bool is_hex);
 
-  // Clears is_kept[i] if record i of those at `records` has a listed key. An invalid key is not listed.
-  void drop_records(const std::byte* records, std::span<bool> is_kept) const;
+  // Clears is_kept[i] if record i of those at `records` has a listed key. An invalid key is not listed. Returns
+  // how often a record has had another spelling of a listed key.
+  std::size_t drop_records(const std::byte* records, std::span<bool> is_kept, bool notes_matches = true) const;
+
+  // Returns one bit for each listed or watched key, which is set if it has had records. The results of sets from the
+  // same arguments can be combined by a bitwise OR.
+  std::string export_matches() const;
+  void import_matches(std::string_view matches) const;
 
   // Call it after all records have been tested. Throws as the checks of key_line_checks.h do.
   UnmatchedKeys check_matches() const;

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "record/query/like_pattern.h"
+#include "record/query/word_reader.h"
 #include "record/schema/field_values.h"
 #include "record/schema/schema.h"
 #include "util/hex.h"
@@ -33,35 +34,17 @@ Decimal parse_number_literal(std::string_view text, int scale, LiteralStorage& s
 
 // Each reader turns a field and literals into one type of values. read() returns nothing for an invalid value.
 
-// For integers and packed numbers of up to 8 bytes, in records of at least 8. Values are doubled, so that an odd one
-// can stand for a literal between two of them.
-class WordReader {
+// Values are doubled, so that an odd one can stand for a literal between two of them.
+class DoubledWordReader {
  public:
   using Value = __int128;
 
-  static bool can_read(const pb::Schema& schema, const pb::SchemaField& field) {
-    const bool is_integer = field.type() >= pb::SchemaField::uint_be && field.type() <= pb::SchemaField::int_le;
-    return (is_integer || field.type() == pb::SchemaField::packed) && field.length() <= sizeof(std::uint64_t) &&
-           schema.record_size() >= sizeof(std::uint64_t);
-  }
-
-  WordReader(const pb::Schema& schema, const pb::SchemaField& field)
-      : type_(field.type()),
-        scale_(field.scale()),
-        offset_(std::min<std::size_t>(field.offset(), schema.record_size() - sizeof(std::uint64_t))),
-        leading_bit_count_(8 * (field.offset() - offset_)),
-        unused_bit_count_(64 - 8 * field.length()) {}
+  DoubledWordReader(const pb::Schema& schema, const pb::SchemaField& field)
+      : reader_(schema, field), scale_(field.scale()) {}
 
   std::optional<Value> read(const std::byte* record, DigitBuffer& /*buffer*/) const {
-    std::uint64_t word = 0;
-    std::memcpy(&word, record + offset_, sizeof word);
-    word >>= leading_bit_count_;
-    const bool is_little_endian = type_ == pb::SchemaField::uint_le || type_ == pb::SchemaField::int_le;
-    word = is_little_endian ? word << unused_bit_count_ : __builtin_bswap64(word);
-    if (type_ == pb::SchemaField::int_be || type_ == pb::SchemaField::int_le)
-      return Value{static_cast<std::int64_t>(word) >> unused_bit_count_} * 2;
-    word >>= unused_bit_count_;
-    return type_ == pb::SchemaField::packed ? convert_packed(word) : Value{word} * 2;
+    const std::optional<Value> value = reader_.read(record);
+    return value ? std::optional(2 * *value) : std::nullopt;
   }
 
   Value convert(const ConditionOperand& literal, LiteralStorage& storage) const {
@@ -79,25 +62,8 @@ class WordReader {
   }
 
  private:
-  static std::optional<Value> convert_packed(std::uint64_t word) {
-    const std::uint64_t sign_code = word & 0xF;
-    word >>= 4;
-    if (sign_code <= 9 || (word >> 3 & (word >> 2 | word >> 1) & 0x1111111111111111) != 0) return std::nullopt;
-    // Each step merges neighbouring groups of digits.
-    word -= (word >> 4 & 0x0F0F0F0F0F0F0F0F) * (0x10 - 10);
-    word -= (word >> 8 & 0x00FF00FF00FF00FF) * (0x100 - 100);
-    word -= (word >> 16 & 0x0000FFFF0000FFFF) * (0x10000 - 10'000);
-    word -= (word >> 32) * (0x100000000 - 100'000'000);
-    const std::int64_t is_negative = (1 << 0xB | 1 << 0xD) >> sign_code & 1;
-    return static_cast<std::int64_t>(word) * (2 - 4 * is_negative);
-  }
-
-  pb::SchemaField::Type type_;
+  WordReader reader_;
   int scale_;
-  // Of a word that contains the field.
-  std::size_t offset_;
-  std::size_t leading_bit_count_;
-  std::size_t unused_bit_count_;
 };
 
 struct DecimalReader {
@@ -245,7 +211,7 @@ Evaluator compile_literal_comparison(const pb::Schema& schema, pb::SchemaField f
   if (!is_numeric(field)) return compare_with_literals(schema, TextReader(schema, field), orders, literals);
   if (is_float_field(field)) return compare_with_literals(schema, FloatReader{field, field.length()}, orders, literals);
   if (WordReader::can_read(schema, field))
-    return compare_with_literals(schema, WordReader(schema, field), orders, literals);
+    return compare_with_literals(schema, DoubledWordReader(schema, field), orders, literals);
   return compare_with_literals(schema, DecimalReader{field}, orders, literals);
 }
 
@@ -274,7 +240,7 @@ Evaluator compile_validity(const pb::Schema& schema, const pb::SchemaField& fiel
   };
   if (!is_numeric(field)) return test_reader(TextReader(schema, field));
   if (is_float_field(field)) return test_reader(FloatReader{field, field.length()});
-  return WordReader::can_read(schema, field) ? test_reader(WordReader(schema, field))
+  return WordReader::can_read(schema, field) ? test_reader(DoubledWordReader(schema, field))
                                              : test_reader(DecimalReader{field});
 }
 

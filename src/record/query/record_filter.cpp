@@ -33,6 +33,7 @@ FilterTally& FilterTally::operator+=(const FilterTally& other) {
   kept += other.kept;
   dropped += other.dropped;
   projected += other.projected;
+  watched_record_count += other.watched_record_count;
   return *this;
 }
 
@@ -55,6 +56,9 @@ RecordFilter::RecordFilter(const pb::RecordFilter& message, const pb::Schema& sc
     if (message.has_condition()) condition_.emplace(schema, message.condition());
     option = "--fields";
     if (!message.fields().empty()) add_output_fields(schema, message.fields());
+    option = message.sum_fields().empty() ? "--count" : "--sum";
+    if (Aggregation::is_needed(message))
+      output_schema_ = aggregation_.emplace(message, schema, key).get_output_schema();
   } catch (const InvalidInputError& error) {
     throw InvalidInputError("{}: {}", option, error.what());
   }
@@ -86,6 +90,7 @@ void RecordFilter::add_output_fields(const pb::Schema& schema,
 }
 
 KeyFieldMessages RecordFilter::project_key() const {
+  if (aggregation_) return aggregation_->get_output_key();
   KeyFieldMessages key = key_;
   for (pb::KeyField& field : key) {
     std::size_t output_offset = 0;
@@ -108,6 +113,14 @@ Bytes RecordFilter::take_batch(Bytes& records) const {
   return std::exchange(records, records.subspan(size)).first(size);
 }
 
+void RecordFilter::preview_records(Bytes records, std::span<bool> is_kept) const try {
+  std::ranges::fill(is_kept, true);
+  if (condition_) condition_->evaluate(records, /*first_ordinal=*/0, is_kept);
+  if (omitted_keys_) omitted_keys_->drop_records(records.data(), is_kept, /*notes_matches=*/false);
+} catch (const InvalidKeyError&) {
+  std::ranges::fill(is_kept, true);
+}
+
 void RecordFilter::filter_batch(Bytes records, std::uint64_t first_ordinal, FilteredBatch& output,
                                 FilterTally* tally) const {
   // This pass reads the records in order, and leaves them in the cache for the others.
@@ -116,14 +129,16 @@ void RecordFilter::filter_batch(Bytes records, std::uint64_t first_ordinal, Filt
   const std::span<bool> is_kept = std::span(flags).first(records.size() / input_record_size_);
   std::ranges::fill(is_kept, true);
   if (condition_) condition_->evaluate(records, first_ordinal, is_kept);
-  if (omitted_keys_) omitted_keys_->drop_records(records.data(), is_kept);
+  const std::size_t watched_count = omitted_keys_ ? omitted_keys_->drop_records(records.data(), is_kept) : 0;
   list_ordinals(is_kept, /*expected=*/true, first_ordinal, output.ordinals);
   copy_parts(parts_, records, first_ordinal, output.ordinals, output.records);
   if (tally == nullptr) return;
 
   Tally projected;
-  projected.add_with_ordinals(output.records, output_schema_.record_size(), output.ordinals);
-  tally->projected += projected;
+  projected.add_with_ordinals(output.records, aggregation_ ? input_record_size_ : output_schema_.record_size(),
+                              output.ordinals);
+  tally->projected += aggregation_ ? Tally{.record_count = projected.record_count} : projected;
+  tally->watched_record_count += watched_count;
   const auto add_whole_records = [&](std::span<const std::uint64_t> ordinals, Tally& sum) {
     copy_parts(std::array{Part{0, input_record_size_}}, records, first_ordinal, ordinals, output.scratch_records);
     sum.add_with_ordinals(output.scratch_records, input_record_size_, ordinals);
@@ -164,8 +179,25 @@ void RecordFilter::copy_parts(std::span<const Part> parts, Bytes records, std::u
 }
 
 std::size_t RecordFilter::get_memory_bytes(std::size_t thread_count) const {
-  const std::size_t record_bytes = input_record_size_ + output_schema_.record_size() + 2 * sizeof(std::uint64_t);
+  const std::size_t record_bytes = 2 * (input_record_size_ + output_schema_.record_size()) + 3 * sizeof(std::uint64_t);
   return thread_count * batch_record_count_ * record_bytes + (omitted_keys_ ? omitted_keys_->get_memory_bytes() : 0);
+}
+
+void validate_job_filter(const pb::RecordFilter& message) {
+  if (message.omitted_keys().size() <= kMaxJobOmittedKeysBytes) return;
+  throw InvalidInputError("--omit-keys-from: size={} exceeds the limit of {} bytes for a job; divide the file",
+                          message.omitted_keys().size(), kMaxJobOmittedKeysBytes);
+}
+
+void validate_unique_mode(const pb::RecordFilter& message, pb::UniqueMode unique) {
+  if (unique == pb::keep_all || !Aggregation::is_needed(message)) return;
+  throw InvalidInputError("--unique drops records that --sum and --count would add up; choose one of them");
+}
+
+void remove_literals(pb::RecordFilter& message) {
+  if (message.has_condition()) message.set_condition("");
+  // Unlike clearing, this frees the memory.
+  if (message.has_omitted_keys()) message.set_allocated_omitted_keys(new std::string());
 }
 
 }  // namespace pipesort::record

@@ -4,7 +4,9 @@
 #include <vector>
 
 #include "proto/record_filter.pb.h"
+#include "record/query/aggregation.h"
 #include "record/query/condition.h"
+#include "record/query/kept_tally.h"
 #include "record/query/omitted_keys.h"
 #include "record/tally.h"
 
@@ -12,7 +14,7 @@ namespace pipesort::record {
 
 // What a filter has kept of one batch. Each thread reuses one, so that the buffers stay allocated and in its cache.
 struct FilteredBatch {
-  // Of the output's size.
+  // Of the output's size, or with sums of the input's.
   std::vector<std::byte> records;
   // For each of them: its ordinal in the input. Ascending.
   std::vector<std::uint64_t> ordinals;
@@ -27,37 +29,50 @@ struct FilterTally {
   Tally input;
   Tally kept;
   Tally dropped;
-  // Of the kept records, with only their kept fields. The output of the command must have this tally.
+  // These two are as in KeptTally.
   Tally projected;
+  std::uint64_t watched_record_count = 0;
 
   FilterTally& operator+=(const FilterTally& other);
   // Throws ProofError unless input = kept + dropped, and each kept record has been projected.
   void prove_conservation() const;
 };
 
-// The stage that applies --where, --omit-keys-from and --fields to batches of records. All three refer to the input's
-// fields. Thread-safe.
+// Applies --where, --omit-keys-from and --fields to batches of records, and describes --sum and --count, for which
+// FilterStage has the state. All refer to the input's fields. Thread-safe.
 class RecordFilter {
  public:
   // `schema` needs only a record size. `key` is that of the sort or the dataset, and has resolved names. Throws
   // InvalidInputError, whose message has no literal and no key.
   RecordFilter(const pb::RecordFilter& message, const pb::Schema& schema, const KeyFieldMessages& key);
+  explicit RecordFilter(const pb::SortFilter& message)
+      : RecordFilter(message.options(), message.schema(), message.key()) {}
 
   // Returns whether `message` can change any input.
   static bool is_needed(const pb::RecordFilter& message) {
-    return message.has_condition() || message.has_omitted_keys() || !message.fields().empty();
+    return may_drop(message) || !message.fields().empty() || Aggregation::is_needed(message);
+  }
+  static bool may_drop(const pb::RecordFilter& message) {
+    return message.has_condition() || message.has_omitted_keys();
   }
 
   std::size_t get_input_record_size() const { return input_record_size_; }
   const pb::Schema& get_output_schema() const { return output_schema_; }
+  // These two are null without their options.
+  const Aggregation* get_aggregation() const { return aggregation_ ? &*aggregation_ : nullptr; }
+  const OmittedKeys* get_omitted_keys() const { return omitted_keys_ ? &*omitted_keys_ : nullptr; }
   // Returns the key fields at their offsets in the output. Throws InvalidInputError if one is not kept.
   KeyFieldMessages project_key() const;
 
   // Removes the next batch from the front of the input `records`, and returns it. It fits in the CPU's cache.
   Bytes take_batch(Bytes& records) const;
 
+  // For a sample, whose reads are not verified: sets is_kept[i] for each record of a batch, without noting matches of
+  // omitted keys. If the condition depends on an invalid value, it keeps them all.
+  void preview_records(Bytes records, std::span<bool> is_kept) const;
+
   // Filters a batch whose records have consecutive ordinals, and adds it to `tally` unless that is null. Throws
-  // InvalidKeyError if the condition depends on an invalid value.
+  // InvalidKeyError if the condition depends on an invalid value. With sums, tally->projected gets only the count.
   void filter_batch(Bytes records, std::uint64_t first_ordinal, FilteredBatch& output, FilterTally* tally) const;
 
   // For a sort: throws InvalidKeyError for the first kept record of that batch with an invalid key.
@@ -87,8 +102,19 @@ class RecordFilter {
   pb::Schema output_schema_;
   std::optional<Condition> condition_;
   std::optional<OmittedKeys> omitted_keys_;
+  std::optional<Aggregation> aggregation_;
   std::vector<Part> parts_;
   std::size_t batch_record_count_ = 0;
 };
+
+// The omitted keys of a job travel to every worker.
+inline constexpr std::size_t kMaxJobOmittedKeysBytes = 4 * kMiB;
+
+// These two throw InvalidInputError.
+void validate_job_filter(const pb::RecordFilter& message);
+void validate_unique_mode(const pb::RecordFilter& message, pb::UniqueMode unique);
+
+// Empties the condition and the omitted keys, which may have card numbers.
+void remove_literals(pb::RecordFilter& message);
 
 }  // namespace pipesort::record

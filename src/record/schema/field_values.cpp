@@ -20,11 +20,19 @@ Decimal read_leading_sign(std::string_view value, int scale, DigitBuffer& buffer
   return number;
 }
 
+Decimal read_scaled_number(pb::SchemaField::Type type, std::string_view value, int scale, DigitBuffer& buffer) {
+  if (type == pb::SchemaField::zoned_leading) return read_leading_sign(value, scale, buffer);
+  return read_decimal(static_cast<KeyType>(type), value, scale, buffer);
+}
+
 }  // namespace
 
 Decimal read_number(const pb::SchemaField& field, std::string_view value, DigitBuffer& buffer) {
-  if (field.type() == pb::SchemaField::zoned_leading) return read_leading_sign(value, field.scale(), buffer);
-  return read_decimal(static_cast<KeyType>(field.type()), value, field.scale(), buffer);
+  return read_scaled_number(field.type(), value, field.scale(), buffer);
+}
+
+Decimal read_unscaled_number(const pb::SchemaField& field, std::string_view value, DigitBuffer& buffer) {
+  return read_scaled_number(field.type(), value, /*scale=*/0, buffer);
 }
 
 const TextEncoding& get_field_encoding(const pb::Schema& schema, const pb::SchemaField& field) {

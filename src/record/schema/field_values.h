@@ -13,6 +13,8 @@ inline std::string_view view_field(const pb::SchemaField& field, const std::byte
 
 // Returns the value of a numeric field that is not floating-point. It points into `value` or `buffer`.
 Decimal read_number(const pb::SchemaField& field, std::string_view value, DigitBuffer& buffer);
+// The same without the field's scale.
+Decimal read_unscaled_number(const pb::SchemaField& field, std::string_view value, DigitBuffer& buffer);
 
 // Returns the encoding of a field that is not numeric. That of the type `ebcdic` is ASCII.
 const TextEncoding& get_field_encoding(const pb::Schema& schema, const pb::SchemaField& field);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "record/key_values.h"
+#include "record/query/filter_stage.h"
 #include "util/concurrency/thread_group.h"
 
 namespace pipesort::sort {
@@ -99,7 +100,6 @@ void FileScanner::scan_chunks(const std::stop_token& stop) {
 // A batch of the store collects the kept records of several chunks, so that its runs are as long as without a filter.
 void FileScanner::filter_chunks(const std::stop_token& stop) {
   const record::RecordFilter& filter = *options_.filter;
-  const std::size_t record_size = format_.get_record_size();
   const std::size_t input_size = filter.get_input_record_size();
   const std::size_t batch_bytes = options_.chunk_record_count * format_.get_tagged_size();
   const Buffer tagged_records = buffers_->acquire(stop);
@@ -109,27 +109,29 @@ void FileScanner::filter_chunks(const std::stop_token& stop) {
     store_.add_batch({&batch, 1}, stop);
     options_.report_kept_records(batch.size() / format_.get_tagged_size());
   };
-  record::FilteredBatch kept;
+  const record::TaggedRecordSink add_records = [&](Bytes records) {
+    while (!records.empty()) {
+      if (end == tagged_records.data() + batch_bytes) add_batch();
+      const std::size_t size = std::min<std::size_t>(records.size(), tagged_records.data() + batch_bytes - end);
+      end = std::copy_n(records.data(), size, end);
+      records = records.subspan(size);
+    }
+  };
+  record::FilterStage stage(filter, options_.combiner_bytes);
   record::FilterTally tally;
   const auto read_chunk = [&](const InputChunk& chunk) {
     std::uint64_t ordinal = chunk.first_ordinal;
     for (Bytes records = chunk.records; !records.empty();) {
       const Bytes tile = filter.take_batch(records);
       chunk.check_lines(tile);
-      filter.filter_batch(tile, ordinal, kept, &tally);
-      filter.validate_kept_keys(tile, ordinal, kept);
-      for (std::size_t index = 0; index < kept.ordinals.size(); ++index) {
-        if (end == tagged_records.data() + batch_bytes) add_batch();
-        std::memcpy(end, &kept.records[index * record_size], record_size);
-        record::store_ordinal(end + record_size, kept.ordinals[index]);
-        end += format_.get_tagged_size();
-      }
+      stage.add_records(tile, ordinal, &tally, add_records);
       ordinal += tile.size() / input_size;
     }
     options_.report_chunk(ordinal - chunk.first_ordinal);
   };
   visit_chunks(
       std::max<std::size_t>(1, batch_bytes / input_size), read_chunk, [] {}, stop);
+  stage.flush(add_records);
   add_batch();
   const MutexLock lock(mutex_);
   tally_ += tally;

@@ -30,6 +30,8 @@ class FileScanner {
     const record::RecordFilter* filter = nullptr;
     // Only with a filter: called with the number of records of each batch that is added, from any thread.
     std::function<void(std::uint64_t)> report_kept_records;
+    // Of each thread, if the filter has sums.
+    std::size_t combiner_bytes = 0;
   };
 
   // `input`, `format`, `disk` and `store` must outlive the scanner. A buffer of `buffers` must hold a tagged chunk, or

@@ -110,23 +110,33 @@ MemoryPlan plan_input_memory(const FileSortOptions& options, const record::SortK
 }
 
 // Runs the second pass, and proves its output against the `tally` of the first.
-FileSortResult merge_output(RunStore& store, FileScanner& scanner, OutputSink& output, pb::UniqueMode unique,
+FileSortResult merge_output(RunStore& store, FileScanner& scanner, OutputSink& output, const FileSortOptions& options,
                             const record::FilterTally& tally, const std::stop_token& stop) {
+  const record::Aggregation* const aggregation =
+      options.filter != nullptr ? options.filter->get_aggregation() : nullptr;
+  const MergeOptions merge_options{.unique = aggregation != nullptr ? pb::first : options.unique,
+                                   .aggregation = aggregation};
   MergeResult result;
   std::uint64_t reread_bytes = 0;
   ThreadGroup threads(stop);
   threads.spawn("merge", [&](const std::stop_token& thread_stop) {
-    result = store.merge(output, /*extra_memory_bytes=*/0, thread_stop, {unique});
+    result = store.merge(output, /*extra_memory_bytes=*/0, thread_stop, merge_options);
   });
   threads.spawn("reread", [&](const std::stop_token& thread_stop) { reread_bytes = scanner.rescan(thread_stop); });
   threads.join();
   const OutputSummary& summary = result.outputs.front();
-  validate_tallies(tally.projected, summary);
+  if (aggregation != nullptr) {
+    record::prove_totals(tally.projected.checksum, record::Tally::from_message(summary.dropped.totals()).checksum);
+  } else {
+    validate_tallies(tally.projected, summary);
+  }
   return {.tally = summary.tally,
           .run_count = result.run_count,
           .spilled_bytes = result.spilled_bytes,
           .reread_bytes = reread_bytes,
-          .dropped_record_count = tally.dropped.record_count + summary.dropped.tally().record_count()};
+          .dropped_record_count =
+              tally.dropped.record_count + (aggregation != nullptr ? 0 : summary.dropped.tally().record_count()),
+          .input_record_count = tally.input.record_count};
 }
 
 }  // namespace
@@ -173,7 +183,7 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   BlockingQueue<std::uint64_t> kept_counts;
   FileScanner scanner({plan.chunk_record_count, plan.thread_count, may_reread ? plan.sample_bytes : 0,
                        std::bind_front(&ProgressReporter::add_read_records, &progress), filter,
-                       [&](std::uint64_t count) { kept_counts.push(count); }},
+                       [&](std::uint64_t count) { kept_counts.push(count); }, plan.combiner_bytes},
                       input, format, file_disk, buffers, store);
 
   OutputSink* output = nullptr;
@@ -201,7 +211,7 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
     output = create_output(tally.projected.record_count);
   }
   progress.set_output_size(tally.projected.record_count);
-  FileSortResult result = merge_output(store, scanner, *output, options.unique, tally, stop);
+  FileSortResult result = merge_output(store, scanner, *output, options, tally, stop);
   if (output_file) output_file->commit(options.may_replace_output, stop);
   if (encoded_output) encoded_output->commit(options.may_replace_output, stop);
   result.elapsed_seconds = stopwatch.get_seconds();

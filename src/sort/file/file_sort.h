@@ -57,6 +57,7 @@ struct FileSortResult {
   double elapsed_seconds = 0;
   // By the filter and by `unique`.
   std::uint64_t dropped_record_count = 0;
+  std::uint64_t input_record_count = 0;
   record::UnmatchedKeys unmatched_omitted_keys;
 };
 

@@ -9,6 +9,10 @@
 #include "util/buffer.h"
 #include "util/crc32.h"
 
+namespace pipesort::record {
+class Aggregation;
+}
+
 namespace pipesort::sort {
 
 // Receives the sorted output as stripes of raw records. The merge needs only one buffer to make progress. It makes one
@@ -44,6 +48,9 @@ struct UniqueOptions {
   // Contains all records. If its lower bound (for `first`) or its upper bound (for `last`) divides a key, the range
   // beyond that bound is expected to hold the record to keep; see pb::DroppedRecords.
   pb::KeyRange range;
+  // Unless it is null, the records are partial totals, and the first of each key gets the values of the others. The
+  // mode must then be `first`, and no bound may divide a key.
+  const record::Aggregation* aggregation = nullptr;
 };
 
 // What the online proof established about the stripes that a sink received.

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "record/query/aggregation.h"
 #include "util/concurrency/blocked_time.h"
 #include "util/concurrency/wait.h"
 #include "util/crc32.h"
@@ -16,10 +17,12 @@ constexpr std::size_t kMaxTileRecordCount = 1024;
 
 }  // namespace
 
-OutputWriter::OutputWriter(const record::SortKeyFormat& format, OutputSink& sink, record::EqualKeys equal_keys)
+OutputWriter::OutputWriter(const record::SortKeyFormat& format, OutputSink& sink, record::EqualKeys equal_keys,
+                           const record::Aggregation* aggregation)
     : format_(format),
       sink_(sink),
       equal_keys_(equal_keys),
+      aggregation_(aggregation),
       stripe_record_count_(sink.get_stripe_record_count()),
       block_size_(sink.get_checksum_block_size()),
       order_checker_(format.get_record_size(), format.get_fields(), /*first_index=*/0, equal_keys) {}
@@ -51,6 +54,7 @@ OutputSummary OutputWriter::finish(const std::stop_token& stop) {
   }
   if (!stripes_.empty()) complete_stripe(lock, stripes_.front(), stop);
   OutputSummary summary{tally_, order_checker_.get_first_key(), order_checker_.get_last_key()};
+  if (aggregation_ != nullptr) *summary.dropped.mutable_totals() = record::Tally{.checksum = weight_}.to_message();
   if (tally_.record_count == 0) return summary;
   summary.first_sort_key = format_.encode_concatenated(summary.first_key, order_checker_.get_first_ordinal());
   summary.last_sort_key = format_.encode_concatenated(summary.last_key, order_checker_.get_last_ordinal());
@@ -101,6 +105,7 @@ OutputWriter::Part OutputWriter::fill_part(Stripe& stripe, std::uint64_t first_i
     offset += tile.size();
     part.tally.add_with_ordinals(tile, record_size, std::span(ordinals).first(count));
     part.order_checker.check_with_ordinals(tile, std::span(ordinals).first(count));
+    if (aggregation_ != nullptr) part.weight += aggregation_->weigh_totals(tile);
     times.check_seconds += stopwatch.restart();
   }
   return part;
@@ -156,6 +161,7 @@ void OutputWriter::submit_first_stripe(MutexLock& lock, const std::stop_token& s
   for (const auto& [first_index, part] : stripe.parts) {
     order_checker_.append(part.order_checker);
     tally_ += part.tally;
+    weight_ += part.weight;
   }
   run_unlocked(lock, [&] {
     sink_.submit(std::move(stripe.buffer), {stripe.block_crcs, stripe.block_crc32c_values}, stop);

@@ -23,9 +23,10 @@ struct OutputTimes {
 // its checked parts tile it, and ascend from the end of the previous stripe. Thread-safe.
 class OutputWriter {
  public:
-  // `format` and `sink` must outlive the writer.
+  // `format` and `sink` must outlive the writer. With `aggregation`, the summary has the weight of the totals.
   OutputWriter(const record::SortKeyFormat& format, OutputSink& sink,
-               record::EqualKeys equal_keys = record::EqualKeys::kAllowed);
+               record::EqualKeys equal_keys = record::EqualKeys::kAllowed,
+               const record::Aggregation* aggregation = nullptr);
 
   // Writes `records`, without their ordinals, at `first_index` of the output. Calls may run in any order, but
   // one may wait until those for lower indexes have returned. Throws ProofError unless the sort keys ascend strictly,
@@ -49,6 +50,7 @@ class OutputWriter {
     record::OrderChecker order_checker;
     record::Tally tally;
     std::vector<BlockFragment> fragments;
+    Uint128 weight = 0;
   };
 
   struct Stripe {
@@ -75,6 +77,7 @@ class OutputWriter {
   const record::SortKeyFormat& format_;
   OutputSink& sink_;
   const record::EqualKeys equal_keys_;
+  const record::Aggregation* const aggregation_;
   const std::size_t stripe_record_count_;
   const std::size_t block_size_;
 
@@ -88,6 +91,7 @@ class OutputWriter {
   // Of the submitted stripes.
   record::OrderChecker order_checker_ GUARDED_BY(mutex_);
   record::Tally tally_ GUARDED_BY(mutex_);
+  Uint128 weight_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace pipesort::sort

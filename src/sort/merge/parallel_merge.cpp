@@ -7,7 +7,8 @@ namespace pipesort::sort {
 void ParallelMerge::start_range(const UniqueOptions& unique) {
   const bool keeps_all = unique.mode == pb::keep_all;
   writer_ = std::make_unique<OutputWriter>(context_.format, sink_,
-                                           keeps_all ? record::EqualKeys::kAllowed : record::EqualKeys::kForbidden);
+                                           keeps_all ? record::EqualKeys::kAllowed : record::EqualKeys::kForbidden,
+                                           unique.aggregation);
   if (!keeps_all) unique_filter_.emplace(context_.format, unique);
   {
     const MutexLock lock(cut_mutex_);
@@ -71,8 +72,12 @@ bool ParallelMerge::try_read_runs(const std::function<void()>& read_runs) {
 }
 
 // A bound inside a key promises a record of that key on the side of the one that is kept; see UniqueOptions. Only
-// `last_record` is known to exist, so under `last` it stays above the bound.
+// `last_record` is known to exist, so under `last` it stays above the bound. With sums its whole key does.
 MergeLimit ParallelMerge::end_output_at(const std::byte* last_record) {
+  if (unique_filter_ && unique_filter_->has_sums()) {
+    unique_filter_->discard_held_record();
+    return {context_.format, context_.format.encode(last_record, /*ordinal=*/0)};
+  }
   const bool is_excluded = unique_filter_ && unique_filter_->get_mode() == pb::last;
   if (is_excluded) unique_filter_->discard_held_record();
   const std::uint64_t ordinal = record::load_ordinal(last_record + context_.format.get_record_size());
@@ -86,7 +91,7 @@ OutputSummary ParallelMerge::finish_range(const MergeLimit& limit, const std::st
     write_selection(reserved_record_count_, unique_filter_->finish(limit), times, stop);
   }
   OutputSummary output = writer_->finish(stop);
-  if (unique_filter_) output.dropped = unique_filter_->get_dropped_records();
+  if (unique_filter_) output.dropped.MergeFrom(unique_filter_->get_dropped_records());
   sink_.end_range();
   return output;
 }

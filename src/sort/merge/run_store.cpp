@@ -124,7 +124,7 @@ class RunStore::Implementation {
     for (const pb::KeyRange& range : options.ranges) {
       const MergeLimit end = &range == &options.ranges.back() ? MergeLimit::make_infinite(context_.format)
                                                               : MergeLimit(context_.format, range.upper());
-      merge.start_range({options.unique, range});
+      merge.start_range({options.unique, range, options.aggregation});
       while (end.is_above(reached) && !interruption_.stop_requested()) {
         const std::optional<MergeLimit> limit = limit_.wait_until_above(reached, stop);
         if (!limit) break;

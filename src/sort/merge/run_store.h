@@ -31,6 +31,8 @@ struct MergeOptions {
   std::function<void(const io::DiskFailedError&)> on_disk_failure = [](const io::DiskFailedError& error) {
     throw error;
   };
+  // As in UniqueOptions.
+  const record::Aggregation* aggregation = nullptr;
 };
 
 struct MergeResult {

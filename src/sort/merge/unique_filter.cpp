@@ -3,6 +3,7 @@
 #include <array>
 
 #include "record/order_checker.h"
+#include "record/query/aggregation.h"
 #include "util/error.h"
 
 namespace pipesort::sort {
@@ -16,6 +17,7 @@ constexpr std::size_t kPrefetchDistance = 16;
 }  // namespace
 
 UniqueFilter::Selection UniqueFilter::select(std::span<const std::byte*> sorted_records) const {
+  if (has_sums()) return add_partial_totals(sorted_records);
   const std::size_t group_size =
       std::clamp<std::size_t>(kDroppedGroupBytes / format_.get_record_size(), 1, kMaxGroupRecordCount);
   const KeyPrefetcher prefetch_key(format_);
@@ -40,6 +42,30 @@ UniqueFilter::Selection UniqueFilter::select(std::span<const std::byte*> sorted_
   return selection;
 }
 
+UniqueFilter::Selection UniqueFilter::add_partial_totals(std::span<const std::byte*> sorted_records) const {
+  const std::size_t tagged_size = format_.get_tagged_size();
+  const KeyPrefetcher prefetch_key(format_);
+  Selection selection;
+  // The selected records point into it, so it must not grow beyond this.
+  selection.added_totals.reserve(sorted_records.size() / 2 * tagged_size);
+  std::size_t kept_count = 0;
+  for (std::size_t first = 0, end = 1; first < sorted_records.size(); ++end) {
+    prefetch_key(sorted_records[std::min(end + kPrefetchDistance, sorted_records.size() - 1)]);
+    if (end < sorted_records.size() && has_same_key(sorted_records[end - 1], sorted_records[end])) continue;
+    const std::byte* total = sorted_records[first];
+    if (end - first > 1) {
+      std::byte* const sum = &*selection.added_totals.insert(selection.added_totals.end(), total, total + tagged_size);
+      options_.aggregation->add_totals(sorted_records.subspan(first, end - first), sum);
+      total = sum;
+    }
+    sorted_records[kept_count++] = total;
+    first = end;
+  }
+  selection.records = sorted_records.first(kept_count);
+  selection.dropped_tally.record_count = sorted_records.size() - kept_count;
+  return selection;
+}
+
 std::size_t UniqueFilter::join(Selection& selection) {
   RecordPointers& records = selection.records;
   if (records.empty()) return 0;
@@ -50,6 +76,10 @@ std::size_t UniqueFilter::join(Selection& selection) {
     const std::byte* dropped_record = options_.mode == pb::first ? records.front() : held_record_.data();
     tally_records({&dropped_record, 1}, selection.dropped_tally);
     if (options_.mode == pb::last) hold_record(records.front());
+    if (has_sums()) {
+      options_.aggregation->add_totals(std::array<const std::byte*, 2>{held_record_.data(), records.front()},
+                                       held_record_.data());
+    }
     records = records.subspan(1);
   }
   if (!records.empty()) {
@@ -89,6 +119,7 @@ void UniqueFilter::release_held_record(std::string_view bound, Selection& select
     selection.carried_record = std::exchange(held_record_, {});
     return;
   }
+  if (has_sums()) throw ProofError("proof failed: a bound of a range divides the partial totals of a key");
   dropped_.set_divided_key(record::extract_key(format_.get_fields(), record));
   dropped_.set_divided_key_ordinal(get_ordinal(record));
   tally_records({&record, 1}, selection.dropped_tally);

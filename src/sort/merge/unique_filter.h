@@ -20,6 +20,8 @@ class UniqueFilter {
     std::vector<std::byte> carried_record;
     RecordPointers records;
     record::Tally dropped_tally;
+    // With sums: those of the tagged `records` that stand for several partial totals.
+    std::vector<std::byte> added_totals;
   };
 
   // `format` must outlive the filter. options.mode must not be keep_all.
@@ -41,12 +43,14 @@ class UniqueFilter {
   Selection finish(const MergeLimit& limit);
 
   pb::UniqueMode get_mode() const { return options_.mode; }
+  bool has_sums() const { return options_.aggregation != nullptr; }
   const pb::DroppedRecords& get_dropped_records() const { return dropped_; }
 
  private:
   std::uint64_t get_ordinal(const std::byte* record) const {
     return record::load_ordinal(record + format_.get_record_size());
   }
+  Selection add_partial_totals(std::span<const std::byte*> sorted_records) const;
   bool has_same_key(const std::byte* earlier, const std::byte* later) const;
   void hold_record(const std::byte* record) { held_record_.assign(record, record + format_.get_tagged_size()); }
   void release_held_record(std::string_view bound, Selection& selection);

@@ -7,6 +7,11 @@
 
 namespace pipesort::worker {
 
+void PartitionLane::flush_filter() {
+  if (filter)
+    filter->flush([this](Bytes records) REQUIRES(mutex) { partitioner->add_tagged_records(table.value(), records); });
+}
+
 PartitionLanes::PartitionLanes(const Round& round, exchange::Exchange& exchange, const std::stop_token& stop)
     : round_(round),
       exchange_(exchange),
@@ -25,6 +30,8 @@ std::span<PartitionLane> PartitionLanes::open(const std::stop_token& stop) {
       send = std::bind_front(&sort::PieceFramer::send_page, &framer);
     }
     lane.partitioner.emplace(round_.shape.get_target_count(), acquire, send);
+    if (round_.filter && round_.spec.kind() != pb::merge_round)
+      lane.filter.emplace(*round_.filter, round_.spec.filter().combiner_bytes() / lanes_.size());
   }
   return lanes_;
 }
@@ -35,6 +42,7 @@ exchange::Marker PartitionLanes::send_marker(const std::function<exchange::Marke
     NO_THREAD_SAFETY_ANALYSIS {
   std::list<MutexLock> locks;
   for (PartitionLane& lane : lanes_) locks.emplace_back(lane.mutex);
+  for (PartitionLane& lane : lanes_) lane.flush_filter();
   const exchange::Marker marker = take_marker();
   for (PartitionLane& lane : lanes_) lane.partitioner->flush();
   exchange_.send_marker(marker);

@@ -10,6 +10,7 @@
 
 #include "exchange/exchange.h"
 #include "record/frames/page_compression.h"
+#include "record/query/filter_stage.h"
 #include "sort/buckets/piece_page.h"
 #include "sort/partition/partitioner.h"
 #include "worker/round/round.h"
@@ -22,6 +23,12 @@ struct PartitionLane {
   // Only in a distribution round.
   std::optional<sort::PieceFramer> framer GUARDED_BY(mutex);
   std::optional<sort::Partitioner> partitioner GUARDED_BY(mutex);
+  // Only in a round that scans: the ranges of the current chunk, and the filter if there is one.
+  std::optional<sort::RangeTable> table GUARDED_BY(mutex);
+  std::optional<record::FilterStage> filter GUARDED_BY(mutex);
+
+  // Passes the partial totals that the filter holds to the partitioner.
+  void flush_filter() REQUIRES(mutex);
 };
 
 // The pages in which a member's threads pass records to the exchange.

@@ -28,14 +28,14 @@ PartitionSink::PartitionSink(Round& round, std::uint64_t expected_record_count,
                              std::atomic<std::uint64_t>& output_record_count, const std::stop_token& stop)
     : round_(round),
       output_record_count_(output_record_count),
-      declared_writes_(round.context.disks->declare_writes(expected_record_count * round.spec.record_size())),
+      declared_writes_(round.context.disks->declare_writes(expected_record_count * round.format.get_record_size())),
       withheld_memory_(count_withheld_buffers(round) == 0
                            ? Buffer()
                            : round.context.storage.arena->withhold(
                                  count_withheld_buffers(round) * round.stripes.memory.buffer_bytes, stop)),
       writer_(round.context.storage,
               {.dataset_id = round.spec.output_dataset_id(),
-               .record_size = round.spec.record_size(),
+               .record_size = static_cast<std::uint32_t>(round.format.get_record_size()),
                .stripe_record_count = round.stripes.stripe_record_count,
                .parity = round.stripes.sends_parity_units ? std::optional(round.spec.parity()) : std::nullopt,
                .compression_thread_count = count_compression_threads(round)},
@@ -44,10 +44,10 @@ PartitionSink::PartitionSink(Round& round, std::uint64_t expected_record_count,
               storage::get_stripe_candidates(round.spec.output_candidates(), round.spec.members())),
       index_writer_(round.context.storage,
                     {.dataset_id = round.spec.output_dataset_id(),
-                     .record_size = round.spec.record_size(),
+                     .record_size = static_cast<std::uint32_t>(round.format.get_record_size()),
                      .record_count = expected_record_count},
                     round.format.get_fields()),
-      probe_(round.spec.record_size(), round.shape.get_range_bytes()),
+      probe_(round.format.get_record_size(), round.shape.get_range_bytes()),
       updater_(stop) {
   updater_.spawn("output-targets", [this](const std::stop_token& thread_stop) { follow_updates(thread_stop); });
 }
@@ -55,7 +55,7 @@ PartitionSink::PartitionSink(Round& round, std::uint64_t expected_record_count,
 std::size_t PartitionSink::get_checksum_block_size() const { return storage::kChecksumBlockSize; }
 
 void PartitionSink::submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& /*stop*/) {
-  output_record_count_ += stripe.size() / round_.spec.record_size();
+  output_record_count_ += stripe.size() / round_.format.get_record_size();
   ++stripe_counts_.back();
   declared_writes_.subtract(stripe.size());
   index_writer_.add_records(stripe.get_bytes());

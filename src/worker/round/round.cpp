@@ -13,13 +13,17 @@ namespace {
 // Each report repeats them. A failed disk is reported by its worker anyway.
 constexpr std::size_t kMaxReportedReplicaCount = 16;
 
+std::uint32_t get_sorted_record_size(const pb::RoundSpec& spec) {
+  return spec.has_filter() ? spec.filter().output_record_size() : spec.record_size();
+}
+
 // Validates `spec`, and gives the members of its parity plan their names and addresses.
 pb::RoundSpec resolve_spec(pb::RoundSpec spec) {
   if (spec.member_index() >= static_cast<std::uint32_t>(spec.members().size())) {
     throw CorruptionError("member_index={} is not below member_count={}", spec.member_index(), spec.members().size());
   }
-  if (spec.page_bytes() < spec.record_size() + record::kOrdinalSize) {
-    throw CorruptionError("page_bytes={} is too small for record_size={}", spec.page_bytes(), spec.record_size());
+  if (const std::size_t size = get_sorted_record_size(spec); spec.page_bytes() < size + record::kOrdinalSize) {
+    throw CorruptionError("page_bytes={} is too small for record_size={}", spec.page_bytes(), size);
   }
   if (!spec.has_parity()) return spec;
   for (pb::ParityMember& member : *spec.mutable_parity()->mutable_members()) {
@@ -43,16 +47,19 @@ bool has_input_replicas(const pb::RoundSpec& spec) {
 Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec, std::shared_ptr<Holder> round_holder)
     : context(std::move(worker_context)),
       spec(resolve_spec(std::move(round_spec))),
-      format(spec.record_size(), spec.key()),
+      input_format(spec.record_size(), spec.has_filter() ? spec.filter().definition().key() : spec.key()),
+      format(get_sorted_record_size(spec), spec.key()),
       holder(std::move(round_holder)),
       held_contents(holder ? holder->keep_rounds(spec.group().held_round_ids()) : decltype(held_contents)()),
       peer_indexes(exchange::list_peer_indexes(spec)),
-      shape{.record_size = spec.record_size(),
+      shape{.record_size = format.get_record_size(),
+            .input_record_size = spec.record_size(),
+            .filter_bytes = spec.filter().heap_bytes(),
             .member_count = static_cast<std::size_t>(spec.members().size()),
             .bytes_per_member = get_bytes_per_member(),
             .range_fraction = spec.range_fraction(),
             .output_replica_count = get_output_replica_count(spec),
-            .parity_unit_bytes = spec.parity().unit_record_count() * spec.record_size(),
+            .parity_unit_bytes = spec.parity().unit_record_count() * format.get_record_size(),
             .input_unit_bytes = spec.input_unit_bytes(),
             .has_rebuilt_input = spec.has_rebuilt_input(),
             .has_input_replicas = has_input_replicas(spec),

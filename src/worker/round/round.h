@@ -6,6 +6,7 @@
 
 #include "plan/pipeline_settings.h"
 #include "record/frames/page_compression.h"
+#include "record/query/record_filter.h"
 #include "record/sort_key.h"
 #include "worker/round/holder.h"
 #include "worker/round/input_fetcher.h"
@@ -52,7 +53,11 @@ struct Round {
 
   const WorkerContext context;
   const pb::RoundSpec spec;
+  // Of the input's records, and of those that are sorted. A filter changes the records, but not their sort keys.
+  const record::SortKeyFormat input_format;
   const record::SortKeyFormat format;
+  // Present if the spec has one, once the task runs.
+  std::optional<record::RecordFilter> filter;
   // Null in a direct round, and for a member that only scans.
   const std::shared_ptr<Holder> holder;
   // What earlier rounds have stored in the holder.

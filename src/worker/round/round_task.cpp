@@ -120,6 +120,7 @@ class RoundTask final : public Task {
       rebuild_server_.emplace(round_);
     }
     round_.fetcher.emplace(round_.context.storage, round_.input, round_.rebuilder ? &*round_.rebuilder : nullptr);
+    if (round_.spec.has_filter()) round_.filter.emplace(round_.spec.filter().definition());
     pipeline_.emplace(round_, stop);
     has_pipeline_ = true;
     ThreadGroup threads(stop);
@@ -170,6 +171,8 @@ class RoundTask final : public Task {
         stop, [](const RoundState& state) { return state.machine.has_result(); },
         [&](RoundState& state) {
           pipeline_->sender->add_stage_times(state.result.emplace(state.machine.get_result()));
+          if (round_.filter && round_.filter->get_omitted_keys() != nullptr)
+            state.result->set_omitted_key_matches(round_.filter->get_omitted_keys()->export_matches());
         });
     round_.context.report_success();
   }

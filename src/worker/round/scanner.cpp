@@ -6,6 +6,24 @@
 #include "util/random_id.h"
 
 namespace pipesort::worker {
+namespace {
+
+// Partial totals that the filter holds back do not count as sent, so a chunk with a cut is always read again.
+void filter_records(Bytes records, std::uint64_t first_ordinal, bool is_first_read, PartitionLane& lane,
+                    ChunkOutcome& outcome, bool has_sums) REQUIRES(lane.mutex) {
+  record::FilterTally tally;
+  const std::size_t dropped_count = lane.filter->add_records(
+      records, first_ordinal, is_first_read ? &tally : nullptr, [&](Bytes tagged_records) REQUIRES(lane.mutex) {
+        const std::size_t count = lane.partitioner->add_tagged_records(lane.table.value(), tagged_records);
+        if (!has_sums) outcome.sent_record_count += count;
+      });
+  outcome.sent_record_count += dropped_count;
+  tally.prove_conservation();
+  outcome.tally += tally.input;
+  outcome.kept_tally += {tally.projected, tally.watched_record_count};
+}
+
+}  // namespace
 
 Scanner::Scanner(Round& round, exchange::Exchange& exchange, const std::stop_token& stop)
     : round_(round), exchange_(exchange), loader_(round, stop), lanes_(round, exchange, stop) {}
@@ -33,7 +51,6 @@ void Scanner::send(const std::stop_token& stop) {
 }
 
 void Scanner::partition_chunks(PartitionLane& lane, const std::stop_token& stop) {
-  std::optional<sort::RangeTable> table;
   std::optional<std::pair<std::uint32_t, std::uint32_t>> table_steps;
   while (true) {
     Stopwatch stopwatch;
@@ -52,7 +69,10 @@ void Scanner::partition_chunks(PartitionLane& lane, const std::stop_token& stop)
         });
     block.reset();
     chunk_wait_seconds_ += stopwatch.restart();
-    if (new_ranges) table.emplace(round_.format, *new_ranges);
+    if (const MutexLock lock(lane.mutex); new_ranges) {
+      lane.flush_filter();
+      lane.table.emplace(round_.format, *new_ranges);
+    }
     if (const MutexLock lock(lane.mutex); lane.framer) {
       const Chunk& records = chunk.read.chunk;
       lane.framer->start_chunk(round_.input.get_first_ordinal(records),
@@ -60,20 +80,21 @@ void Scanner::partition_chunks(PartitionLane& lane, const std::stop_token& stop)
     }
     ChunkOutcome outcome;
     try {
-      partition_chunk(chunk, table.value(), lane, outcome);
+      partition_chunk(chunk, lane, outcome);
     } catch (const storage::BadReplicaError& error) {
       round_.bypass_bad_replica(chunk.read.chunk.file_index, error);
     }
-    if (const MutexLock lock(lane.mutex); lane.framer)
-      lane.framer->finish_chunk(lane.partitioner.value(), outcome.tally);
+    if (const MutexLock lock(lane.mutex); lane.framer) {
+      lane.flush_filter();
+      lane.framer->finish_chunk(lane.partitioner.value(), outcome.tally, outcome.kept_tally);
+    }
     partition_seconds_ += stopwatch.get_seconds();
     round_.state.modify([&](RoundState& state) { state.machine.get_sender().finish_read(chunk.read, outcome); });
   }
 }
 
 // `outcome` is valid after a BadReplicaError too.
-void Scanner::partition_chunk(const LoadedChunk& chunk, const sort::RangeTable& table, PartitionLane& lane,
-                              ChunkOutcome& outcome) const {
+void Scanner::partition_chunk(const LoadedChunk& chunk, PartitionLane& lane, ChunkOutcome& outcome) const {
   const ChunkRead& read = chunk.read;
   const pb::InputFile& file = round_.input.get_file(read.chunk.file_index);
   outcome.damaged_record_count = read.chunk.record_count;
@@ -87,8 +108,13 @@ void Scanner::partition_chunk(const LoadedChunk& chunk, const sort::RangeTable& 
       crc.add_bytes(records);
       outcome.crc = crc.get_value();
     }
-    outcome.sent_record_count +=
-        lane.partitioner->add_records(table, records, ordinal, read.is_first_read() ? &outcome.tally : nullptr);
+    if (round_.filter) {
+      filter_records(records, ordinal, read.is_first_read(), lane, outcome,
+                     round_.filter->get_aggregation() != nullptr);
+    } else {
+      outcome.sent_record_count += lane.partitioner->add_records(lane.table.value(), records, ordinal,
+                                                                 read.is_first_read() ? &outcome.tally : nullptr);
+    }
     const std::size_t record_count = records.size() / round_.spec.record_size();
     ordinal += record_count;
     outcome.damaged_record_count -= record_count;

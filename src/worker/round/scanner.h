@@ -28,8 +28,7 @@ class Scanner final : public RecordSender {
   void send(const std::stop_token& stop) override;
   void release_memory() override;
   void partition_chunks(PartitionLane& lane, const std::stop_token& stop);
-  void partition_chunk(const LoadedChunk& chunk, const sort::RangeTable& table, PartitionLane& lane,
-                       ChunkOutcome& outcome) const;
+  void partition_chunk(const LoadedChunk& chunk, PartitionLane& lane, ChunkOutcome& outcome) const;
   void send_markers(const std::stop_token& stop);
 
   Round& round_;

@@ -4,6 +4,7 @@
 #include "record/content_hash.h"
 #include "record/key_values.h"
 #include "record/order_checker.h"
+#include "record/query/reference_filter.h"
 #include "record/tally.h"
 #include "util/fingerprint.h"
 #include "worker/tasks/task_run.h"
@@ -28,6 +29,9 @@ struct ScanPart {
   std::optional<record::OrderChecker> checker;
   record::Tally tally;
   std::uint64_t multiset_hash = 0;
+  // Null unless the task has one.
+  const record::ReferenceFilter* filter = nullptr;
+  record::Tally reference_tally;
   // A ProofError. It does not stop the earlier parts, so that the first violation is the one reported.
   std::exception_ptr violation;
 };
@@ -73,6 +77,15 @@ void locate_violation(const pb::Section& section, const std::function<void()>& c
   }
 }
 
+void add_reference_tally(const pb::ScanTask& scan, const pb::Section& section, Bytes records,
+                         std::uint64_t record_index, ScanPart& part) try {
+  const std::uint64_t ordinal = section.first_ordinal() + record_index;
+  part.reference_tally += scan.has_applied_filter() ? part.filter->tally_input(records, ordinal)
+                                                    : part.filter->tally_totals(records, ordinal);
+} catch (const record::InvalidKeyError& error) {
+  throw record::InvalidKeyError(error.get_ordinal() - section.first_ordinal() + section.first_record(), error.what());
+}
+
 void scan_part(TaskRun& run, storage::PartitionReader::Options options, const pb::Section& section, ScanPart& part,
                const std::stop_token& stop) {
   const auto& scan = run.get_spec().scan();
@@ -89,6 +102,7 @@ void scan_part(TaskRun& run, storage::PartitionReader::Options options, const pb
       locate_violation(section, [&] {
         record::validate_keys(fields, records, record_size, section.first_record() + record_index);
         if (part.checker) part.checker->check_without_ordinals(records);
+        if (part.filter != nullptr) add_reference_tally(scan, section, records, record_index, part);
       });
     } catch (const ProofError&) {
       if (part.first_record == 0) throw;
@@ -107,10 +121,11 @@ void scan_part(TaskRun& run, storage::PartitionReader::Options options, const pb
   }
 }
 
-pb::SectionResult scan_section(TaskRun& run, const pb::Section& section, std::size_t queue_count,
-                               const std::stop_token& stop) {
+pb::SectionResult scan_section(TaskRun& run, const pb::Section& section, const record::ReferenceFilter* filter,
+                               std::size_t queue_count, const std::stop_token& stop) {
   std::vector<ScanPart> parts =
       divide_section(run, section, choose_scan_thread_count(run.get_context().hardware, queue_count));
+  for (ScanPart& part : parts) part.filter = filter;
   const auto options = run.get_reader_options(queue_count * parts.size(), section.parity_sources());
   ThreadGroup threads(stop);
   for (ScanPart& part : std::span(parts).subspan(1)) {
@@ -129,12 +144,14 @@ pb::SectionResult scan_section(TaskRun& run, const pb::Section& section, std::si
     if (part.violation) std::rethrow_exception(part.violation);
     if (total.checker) locate_violation(section, [&] { total.checker->append(part.checker.value()); });
     total.tally += part.tally;
+    total.reference_tally += part.reference_tally;
     total.multiset_hash += part.multiset_hash;
   }
   pb::SectionResult result;
   result.set_index(section.index());
   *result.mutable_tally() = total.tally.to_message();
   result.set_multiset_hash(total.multiset_hash);
+  if (filter != nullptr) *result.mutable_reference_tally() = total.reference_tally.to_message();
   if (total.checker) {
     result.set_first_key(total.checker->get_first_key());
     result.set_last_key(total.checker->get_last_key());
@@ -145,8 +162,12 @@ pb::SectionResult scan_section(TaskRun& run, const pb::Section& section, std::si
 }  // namespace
 
 void run_scan_task(TaskRun& run, const std::stop_token& stop) {
+  const pb::ScanTask& scan = run.get_spec().scan();
+  std::optional<record::ReferenceFilter> filter;
+  if (scan.has_applied_filter() || scan.has_producing_filter())
+    filter.emplace(scan.has_applied_filter() ? scan.applied_filter() : scan.producing_filter());
   DiskQueues<const pb::Section*> queues;
-  for (const pb::Section& section : run.get_spec().scan().sections()) {
+  for (const pb::Section& section : scan.sections()) {
     const pb::Partition& content = section.content();
     queues[content.files_size() > 1 || section.has_parity_sources() ? kStripedQueueIndex
                                                                     : content.files(0).replicas(0).disk_index()]
@@ -161,7 +182,7 @@ void run_scan_task(TaskRun& run, const std::stop_token& stop) {
       *scanned.mutable_tally() = expected;
       scanned.set_index(section->index());
       run.run_scrub_check(storage::ScrubLog::Check::kRecords, compute_fingerprint(section->SerializeAsString()), [&] {
-        scanned = scan_section(run, *section, queues.size(), queue_stop);
+        scanned = scan_section(run, *section, filter ? &*filter : nullptr, queues.size(), queue_stop);
         const record::Tally tally = record::Tally::from_message(scanned.tally());
         return tally.record_count == expected.record_count() &&
                tally.checksum == record::Tally::from_message(expected).checksum;

@@ -1,5 +1,6 @@
 """Runs the examples of docs/cookbook.md."""
 
+import json
 import os
 import random
 import re
@@ -15,7 +16,8 @@ from harness.records import assert_same_records
 
 COOKBOOK = (REPOSITORY / "docs" / "cookbook.md").read_text()
 EXAMPLES = re.findall(r"```\w+\n(.*?)```", COOKBOOK, re.S)
-MERGE, NIGHTS, GROUP_BY, PARTITION_LIKE, JOIN, CONTROL_STATEMENTS, SORT_FILE, COPYBOOK, _, SELECTION = EXAMPLES
+MERGE, NIGHTS, ERASURE, GROUP_BY, PARTITION_LIKE, JOIN, *DFSORT_EXAMPLES = EXAMPLES
+CONTROL_STATEMENTS, SORT_FILE, COPYBOOK, _, SELECTION, _, SUMMATION = DFSORT_EXAMPLES
 PAYMENT = struct.Struct(">16sqq")
 
 
@@ -176,6 +178,29 @@ def test_sort_file_selects_and_reformats(tmp_path):
     run_script(SELECTION, tmp_path)
     assert rows
     assert_same_records((tmp_path / "sortout").read_bytes(), b"".join(rows), 11)
+
+
+def test_sort_file_omits_and_sums(tmp_path):
+    totals = Counter()
+    for record in write_sales(tmp_path):
+        if record[:1] != "1".encode("cp037") and decode_packed(record[6:11]) >= 0:
+            totals[record[:6]] += decode_packed(record[6:11])
+    (tmp_path / "SALE.cpy").write_text(COPYBOOK)
+    run_script(SUMMATION, tmp_path)
+    assert len(totals) == 3
+    expected = b"".join(merchant + bytes.fromhex(f"{total:025}c") for merchant, total in sorted(totals.items()))
+    assert_same_records((tmp_path / "totals").read_bytes(), expected, 19)
+
+
+def test_erasure_removes_exactly_the_listed_cards(payments):
+    cluster, cards = payments.cluster, payments.cards[::50]
+    (cluster.directory / "cards.txt").write_bytes(b"\n".join(cards))
+    run_script(ERASURE, cluster.directory, PIPESORT_CLUSTER=cluster.client_config, night="1")
+    rows = sorted((row for row in payments.rows if row[0] not in cards), key=lambda row: row[:2])
+    assert_same_records(cluster.get_bytes("erased-1"), b"".join(PAYMENT.pack(*row) for row in rows), PAYMENT.size)
+    report = (cluster.directory / "erasure.json").read_text()
+    assert json.loads(report)["dropped_record_count"] == len(payments.rows) - len(rows)
+    assert not any(card.decode() in report or card.hex() in report for card in cards)
 
 
 def test_lookup_finds_a_card_in_all_nights(payments):

@@ -40,6 +40,15 @@ TEST_F(SortProofTest, AcceptsAnOrderedPermutation) {
   EXPECT_EQ(manifest.header().tally().checksum_low(), 300);
 }
 
+TEST_F(SortProofTest, TotalsMustHaveTheWeightOfTheInput) {
+  const auto filter = std::make_shared<pb::RoundFilter>();
+  filter->mutable_definition()->mutable_options()->set_counts_records(true);
+  const SortParameters parameters{.filter = filter};
+  for (pb::FinishedRange& finished : ranges_) finished.mutable_dropped()->mutable_totals()->set_checksum_low(7);
+  EXPECT_TRUE(prove_output(parameters, ranges_, {.record_count = 1000, .checksum = 14}).has_filter());
+  EXPECT_THROW(prove_output(parameters, ranges_, {.record_count = 1000, .checksum = 15}), ProofError);
+}
+
 TEST_F(SortProofTest, RejectsAnAlteredRecord) {
   ranges_[0].mutable_partition()->mutable_tally()->set_checksum_low(101);
   EXPECT_THROW(run_proof(), ProofError);

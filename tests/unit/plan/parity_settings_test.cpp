@@ -28,7 +28,8 @@ RoundShape make_shape(const std::vector<pb::NodeHardware>& nodes, std::uint64_t 
           .member_count = nodes.size(),
           .bytes_per_member = node_bytes,
           .parity_unit_bytes = choose_parity_unit_record_count(nodes, record_count, record_size) * record_size,
-          .page_bytes = choose_page_bytes({record_size, nodes.size()}, nodes[0].memory_bytes())};
+          .page_bytes =
+              choose_page_bytes({.record_size = record_size, .member_count = nodes.size()}, nodes[0].memory_bytes())};
 }
 
 TEST(ParitySettingsTest, AccumulatorTakesLittleMemoryFromRecords) {

@@ -1,8 +1,10 @@
 // Tests of a run store whose merge runs while batches still arrive.
 
 #include <future>
+#include <map>
 
 #include "record/generator.h"
+#include "record/query/aggregation.h"
 #include "sort/merge/shared_merge_limit.h"
 #include "sort/partition/key_range.h"
 #include "sort/run_store_fixture.h"
@@ -312,6 +314,49 @@ TEST_P(InterruptedMergeTest, OutputsOfConsecutiveCutsEqualOneWholeMerge) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Modes, InterruptedMergeTest, testing::Values(pb::keep_all, pb::first, pb::last));
+
+TEST_F(MergeLimitTest, InterruptedMergeOfPartialTotalsEndsBetweenKeys) {
+  pb::RecordFilter options;
+  options.set_counts_records(true);
+  pb::Schema schema;
+  schema.set_record_size(1);
+  record::KeyFieldMessages key;
+  key.Add()->set_length(1);
+  const record::Aggregation aggregation(options, schema, key);
+  format_ = record::SortKeyFormat(aggregation.get_output_schema().record_size(), key);
+  const auto append_total = [&](std::byte key_byte, record::Limb count, ByteVector& totals) {
+    aggregation.write_values(&count, &*totals.insert(totals.end(), format_.get_record_size(), key_byte));
+  };
+  Random random(1);
+  ByteVector partial_totals;
+  std::map<std::byte, record::Limb> counts;
+  for (std::size_t index = 0; index < 400'000; ++index) {
+    const auto key_byte = static_cast<std::byte>(random());
+    append_total(key_byte, index, partial_totals);
+    counts[key_byte] += index;
+  }
+  set_records(partial_totals);
+  ByteVector output;
+  Uint128 weight = 0;
+  std::size_t cut_count = 0;
+  for (std::optional<std::string> lower = ""; lower; ++cut_count) {
+    open_store(kSmallSettings);
+    const std::size_t first_rank = count_records_below(*lower);
+    add_selected([&](std::size_t /*ordinal*/, std::size_t rank) { return rank >= first_rank; });
+    store_->finish_input();
+    ObservedSink sink(format_.get_record_size(), 40, [&](std::size_t /*stripe_count*/) { store_->interrupt_merge(); });
+    const MergeResult result = store_->merge(
+        sink, 0, {}, {.unique = pb::first, .ranges = {make_key_range(*lower, "")}, .aggregation = &aggregation});
+    output.insert(output.end(), sink.get_records().begin(), sink.get_records().end());
+    weight += record::Tally::from_message(result.outputs.at(0).dropped.totals()).checksum;
+    lower = result.cut;
+  }
+  ByteVector expected;
+  for (const auto& [key_byte, count] : counts) append_total(key_byte, count, expected);
+  EXPECT_TRUE(output == expected);
+  EXPECT_TRUE(weight == aggregation.weigh_totals(partial_totals));
+  EXPECT_GT(cut_count, 2);
+}
 
 TEST_F(MergeLimitTest, InterruptionDoesNotWaitForAHungDisk) {
   set_records(record::generate_records({.record_count = 200'000}));

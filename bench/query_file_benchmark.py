@@ -1,0 +1,80 @@
+#!/usr/bin/env python3
+"""Times sort-file with filters and totals, and optionally DuckDB, which reads and writes uncompressed Parquet."""
+
+import argparse
+import json
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from query_data import RECORD_TYPE, TENTH_CONDITION, write_payments
+
+SELECTIONS = {
+    "sort": "* FROM input ORDER BY card",
+    "keep_all": "* FROM input WHERE amount >= 0 ORDER BY card",
+    "erase": "* FROM input WHERE card NOT IN (FROM read_csv('keys.txt', header=false, all_varchar=true)) ORDER BY card",
+    "project": "card, amount FROM input ORDER BY card",
+    "keep_tenth": f"* FROM input WHERE {TENTH_CONDITION} ORDER BY card",
+    "totals": "merchant, sum(amount), count(*) FROM input GROUP BY 1 ORDER BY 1",
+}
+
+
+def time_command(directory: Path, *arguments: object) -> tuple[float, str]:
+    start_seconds = time.monotonic()
+    process = subprocess.run(list(map(str, arguments)), cwd=directory, check=True, stdout=subprocess.PIPE, text=True)
+    return round(time.monotonic() - start_seconds, 3), process.stdout
+
+
+def convert_to_parquet(arguments: argparse.Namespace, directory: Path, layout: list[object]) -> None:
+    time_command(directory, arguments.binary, "sort-file", "input.dat", "input.csv", *layout, "--key", "memo")
+    types = "{'card': 'VARCHAR', 'merchant': 'VARCHAR', 'amount': 'BIGINT', 'memo': 'VARCHAR'}"
+    rows = f"SELECT * REPLACE (unhex(memo) AS memo) FROM read_csv('input.csv', header=true, columns={types})"
+    time_command(directory, arguments.duckdb, "-c", f"COPY ({rows}) TO 'input.parquet' (COMPRESSION uncompressed)")
+    (directory / "input.csv").unlink()
+
+
+def time_duckdb(arguments: argparse.Namespace, directory: Path, name: str) -> float:
+    script = f"SET threads = {arguments.threads}; SET memory_limit = '{arguments.memory}'; "
+    script += "SET temp_directory = 'temporary'; CREATE VIEW input AS FROM 'input.parquet'; "
+    script += f"COPY (SELECT {SELECTIONS[name]}) TO 'output' (FORMAT parquet, COMPRESSION uncompressed)"
+    return time_command(directory, arguments.duckdb, "-c", script)[0]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--records", type=int, default=10**7)
+    parser.add_argument("--memory", default="2GiB")
+    parser.add_argument("--threads", type=int, default=8)
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build" / "pipesort")
+    parser.add_argument("--duckdb", type=Path, help="its command-line program")
+    parser.add_argument("--directory", type=Path, default=Path("/dev/shm"))
+    arguments = parser.parse_args()
+    arguments.binary = arguments.binary.resolve()
+    with tempfile.TemporaryDirectory(dir=arguments.directory) as directory_name:
+        directory = Path(directory_name)
+        queries = write_payments(directory, arguments.records)
+        layout: list[object] = ["--schema", "schema.toml", "--record-format", "binary", "--quiet"]
+        if arguments.duckdb:
+            convert_to_parquet(arguments, directory, layout)
+        limits = ["--memory", arguments.memory, "--threads", arguments.threads]
+        command = [arguments.binary, "sort-file", "input.dat", "output", "--json", *layout, *limits]
+        read_command = ["dd", "if=input.dat", "of=/dev/null", "bs=1M", "status=none"]
+        times: dict[str, list[float]] = {"input_bytes": [arguments.records * RECORD_TYPE.itemsize]}
+        for _ in range(arguments.runs):
+            times.setdefault("read", []).append(time_command(directory, *read_command)[0])
+            for name, query in queries.items():
+                seconds, output = time_command(directory, *command, *query.options)
+                if json.loads(output)["record_count"] != query.expected_record_count:
+                    raise RuntimeError(f"query {name} gave {output}, expected count={query.expected_record_count}")
+                times.setdefault(name, []).append(seconds)
+                (directory / "output").unlink()
+                if arguments.duckdb:
+                    times.setdefault(f"{name}_duckdb", []).append(time_duckdb(arguments, directory, name))
+                    (directory / "output").unlink()
+        print(json.dumps(times))
+
+
+if __name__ == "__main__":
+    main()

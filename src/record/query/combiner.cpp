@@ -1,0 +1,118 @@
+#include "record/query/combiner.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace pipesort::record {
+namespace {
+
+constexpr std::size_t kFlushBatchBytes = 32 * kKiB;
+constexpr std::size_t kMaxCombinerCapacity = std::size_t{1} << 30;
+
+}  // namespace
+
+Combiner::Combiner(const Aggregation& aggregation, std::size_t memory_bytes)
+    : aggregation_(aggregation),
+      limb_count_(aggregation.get_limb_count()),
+      key_length_(aggregation.get_key_length()),
+      entry_limb_count_(count_entry_limbs(aggregation)),
+      capacity_(get_capacity(aggregation, memory_bytes)) {
+  entries_.reserve(capacity_ * entry_limb_count_);
+}
+
+std::size_t Combiner::count_entry_limbs(const Aggregation& aggregation) {
+  return aggregation.get_limb_count() + divide_rounding_up(kOrdinalSize + aggregation.get_key_length(), sizeof(Limb));
+}
+
+// Each key has up to four slots.
+std::size_t Combiner::get_capacity(const Aggregation& aggregation, std::size_t memory_bytes) {
+  return std::clamp<std::size_t>(memory_bytes / (count_entry_limbs(aggregation) * sizeof(Limb) + 4 * sizeof(Slot)), 1,
+                                 kMaxCombinerCapacity);
+}
+
+// A large table exceeds the CPU's caches, so the slots and then the entries of the whole batch are prefetched.
+Uint128 Combiner::add_records(Bytes records, std::span<const std::uint64_t> ordinals, const TaggedRecordSink& sink) {
+  if (ordinals.empty()) return 0;
+  const std::size_t record_size = records.size() / ordinals.size();
+  keys_.resize(ordinals.size() * key_length_);
+  hashes_.resize(ordinals.size());
+  for (std::size_t index = 0; index < ordinals.size(); ++index) {
+    aggregation_.copy_key(&records[index * record_size], &keys_[index * key_length_]);
+  }
+  for (std::size_t index = 0; index < ordinals.size(); ++index) {
+    hashes_[index] = aggregation_.hash_key(&keys_[index * key_length_]);
+    __builtin_prefetch(&slots_[hashes_[index] & (slots_.size() - 1)]);
+  }
+  for (const std::uint64_t hash : hashes_) {
+    const Limb* const entry = get_entry(std::max(1U, slots_[hash & (slots_.size() - 1)].entry_number));
+    __builtin_prefetch(entry);
+    __builtin_prefetch(entry + entry_limb_count_ - 1);
+  }
+  Uint128 weight = 0;
+  std::array<Limb, Aggregation::kMaxLimbCount> values;
+  for (std::size_t index = 0; index < ordinals.size(); ++index) {
+    aggregation_.read_input_values(&records[index * record_size], ordinals[index], values.data());
+    weight += aggregation_.compute_weight(hashes_[index], values.data());
+    if (entry_count_ == capacity_) flush(sink);
+    add_values(&keys_[index * key_length_], hashes_[index], ordinals[index], values.data());
+  }
+  return weight;
+}
+
+Combiner::Slot& Combiner::find_slot(const std::byte* key, std::uint32_t hash) {
+  for (std::size_t index = hash;; ++index) {
+    Slot& slot = slots_[index & (slots_.size() - 1)];
+    if (slot.entry_number == 0) return slot;
+    const auto* tag = reinterpret_cast<const std::byte*>(get_entry(slot.entry_number) + limb_count_);
+    if (slot.hash == hash && std::memcmp(tag + kOrdinalSize, key, key_length_) == 0) return slot;
+  }
+}
+
+void Combiner::add_values(const std::byte* key, std::uint32_t hash, std::uint64_t ordinal, const Limb* values) {
+  Slot& slot = find_slot(key, hash);
+  const bool is_new = slot.entry_number == 0;
+  if (is_new) {
+    slot = {hash, static_cast<std::uint32_t>(++entry_count_)};
+    entries_.resize(entry_count_ * entry_limb_count_);
+  }
+  Limb* const sums = get_entry(slot.entry_number);
+  for (std::size_t index = 0; index < limb_count_; ++index) sums[index] += values[index];
+  auto* const tag = reinterpret_cast<std::byte*>(sums + limb_count_);
+  if (is_new || ordinal < load_ordinal(tag)) store_ordinal(tag, ordinal);
+  if (!is_new) return;
+  std::memcpy(tag + kOrdinalSize, key, key_length_);
+  if (2 * entry_count_ > slots_.size()) double_slots();
+}
+
+void Combiner::double_slots() {
+  for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(2 * slots_.size()))) {
+    if (slot.entry_number == 0) continue;
+    std::size_t index = slot.hash & (slots_.size() - 1);
+    while (slots_[index].entry_number != 0) index = (index + 1) & (slots_.size() - 1);
+    slots_[index] = slot;
+  }
+}
+
+void Combiner::flush(const TaggedRecordSink& sink) {
+  if (entry_count_ == 0) return;
+  const std::size_t record_size = aggregation_.get_output_schema().record_size();
+  const std::size_t tagged_size = record_size + kOrdinalSize;
+  totals_.resize(round_up(kFlushBatchBytes, tagged_size));
+  std::size_t size = 0;
+  for (std::uint32_t number = 1; number <= entry_count_; ++number) {
+    const Limb* const sums = get_entry(number);
+    const auto* const tag = reinterpret_cast<const std::byte*>(sums + limb_count_);
+    std::memcpy(&totals_[size], tag + kOrdinalSize, key_length_);
+    aggregation_.write_values(sums, &totals_[size]);
+    std::memcpy(&totals_[size + record_size], tag, kOrdinalSize);
+    size += tagged_size;
+    if (size == totals_.size() || number == entry_count_) sink(Bytes(totals_).first(std::exchange(size, 0)));
+  }
+  // The slots shrink with the use, so that the flush of a few keys stays cheap.
+  slots_.assign(std::bit_ceil(2 * entry_count_), {});
+  entry_count_ = 0;
+  entries_.clear();
+}
+
+}  // namespace pipesort::record

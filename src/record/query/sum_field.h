@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "record/query/word_reader.h"
+#include "record/schema/field_values.h"
+
+namespace pipesort::record {
+
+// A part of a sum. The limbs of two sums add up without carries, and the sum of 2^48 records cannot overflow one.
+using Limb = __int128;
+
+// A value may have this many digits, including those of its fraction.
+inline constexpr std::size_t kMaxSummandDigitCount = 41;
+
+// One field of --sum: reads its values from the input, and reads and writes its sums in the output. A value is a whole
+// number of the field's smallest unit, in one limb, or in two as limbs[0] + limbs[1] x 10^18. Immutable.
+class SumField {
+ public:
+  static constexpr std::size_t kMaxLimbCount = 2;
+  static constexpr std::uint64_t kLimbBase = 1'000'000'000'000'000'000;
+
+  // Throws InvalidInputError unless `field` of `schema` has exact numbers.
+  SumField(const pb::Schema& schema, const pb::SchemaField& field, std::uint32_t output_offset);
+
+  const pb::SchemaField& get_input_field() const { return input_; }
+  const pb::SchemaField& get_output_field() const { return output_; }
+  std::size_t get_limb_count() const { return limb_count_; }
+
+  // Returns false if the value is invalid, or has too many digits.
+  bool read_input(const std::byte* record, Limb* limbs) const {
+    if (!word_reader_) return read_input_digits(record, limbs);
+    const std::optional<Limb> value = word_reader_->read(record);
+    limbs[0] = value.value_or(0);
+    return value.has_value();
+  }
+  // For a record that read_input() has refused. Continues a sentence that names the record.
+  std::string describe_refused_value(const pb::Schema& schema, const std::byte* record) const;
+
+  // Throws ProofError unless the field has a valid sum.
+  void read_output(const std::byte* record, Limb* limbs) const;
+  void write_output(const Limb* limbs, std::byte* record) const;
+
+ private:
+  bool read_input_digits(const std::byte* record, Limb* limbs) const;
+  bool read_digits(const pb::SchemaField& field, std::size_t max_digit_count, const std::byte* record,
+                   Limb* limbs) const;
+
+  const pb::SchemaField input_;
+  pb::SchemaField output_;
+  std::optional<WordReader> word_reader_;
+  // The most that a value has in all, and in a field of the type decimal behind its point.
+  std::size_t digit_count_ = 0;
+  std::size_t fraction_digit_count_ = 0;
+  std::size_t limb_count_ = 1;
+};
+
+}  // namespace pipesort::record
