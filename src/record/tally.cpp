@@ -5,11 +5,26 @@
 #include <algorithm>
 #include <array>
 
+#include "record/crc_tally.h"
 #include "record/record_crc.h"
 #include "util/cpu_dispatch.h"
 
 namespace pipesort::record {
 namespace {
+
+// Calls `get_crc(index)`, and `get_hash(index, CRC-32)`, for each of `count` records.
+template <typename GetCrc, typename GetHash>
+Tally sum_crcs(std::size_t count, GetCrc get_crc, GetHash get_hash) {
+  return run_with_widest_vectors([=] {
+    std::uint64_t crc_sum = 0;
+    std::uint64_t hash_sum = 0;
+    for (std::size_t index = 0; index < count; ++index) {
+      crc_sum += get_crc(index);
+      hash_sum += get_hash(index, get_crc(index));
+    }
+    return Tally{count, crc_sum, hash_sum};
+  });
+}
 
 // Calls `get_hash(record index, CRC-32)` for each record, and returns the tally.
 template <typename GetHash>
@@ -20,15 +35,9 @@ Tally compute_tally(Bytes records, std::size_t record_size, GetHash get_hash) {
   for (std::size_t first_index = 0; first_index < record_count; first_index += batch.size()) {
     const auto crcs = std::span(batch).first(std::min(batch.size(), record_count - first_index));
     compute_record_crcs(records.subspan(first_index * record_size), record_size, crcs);
-    tally += run_with_widest_vectors([=] {
-      std::uint64_t crc_sum = 0;
-      std::uint64_t hash_sum = 0;
-      for (std::size_t index = 0; index < crcs.size(); ++index) {
-        crc_sum += crcs[index];
-        hash_sum += get_hash(first_index + index, crcs[index]);
-      }
-      return Tally{crcs.size(), crc_sum, hash_sum};
-    });
+    tally += sum_crcs(
+        crcs.size(), [=](std::size_t index) { return crcs[index]; },
+        [=](std::size_t index, std::uint32_t crc) { return get_hash(first_index + index, crc); });
   }
   return tally;
 }
@@ -36,6 +45,19 @@ Tally compute_tally(Bytes records, std::size_t record_size, GetHash get_hash) {
 std::uint64_t hash_ordinal(std::uint64_t ordinal, std::uint32_t crc) { return mix_bits(mix_bits(ordinal + 1) + crc); }
 
 }  // namespace
+
+Tally tally_selected_crcs(std::span<const std::uint32_t> crcs, std::uint64_t first_ordinal,
+                          std::span<const std::uint64_t> ordinals) {
+  return sum_crcs(
+      ordinals.size(), [=](std::size_t index) { return crcs[ordinals[index] - first_ordinal]; },
+      [=](std::size_t index, std::uint32_t crc) { return hash_ordinal(ordinals[index], crc); });
+}
+
+Tally tally_crcs(std::span<const std::uint32_t> crcs, std::uint64_t first_ordinal) {
+  return sum_crcs(
+      crcs.size(), [=](std::size_t index) { return crcs[index]; },
+      [=](std::size_t index, std::uint32_t crc) { return hash_ordinal(first_ordinal + index, crc); });
+}
 
 void Tally::add_consecutive(Bytes records, std::size_t record_size, std::uint64_t first_ordinal) {
   *this += compute_tally(records, record_size, [=](std::size_t index, std::uint32_t crc) {

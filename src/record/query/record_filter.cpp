@@ -4,8 +4,10 @@
 #include <array>
 #include <utility>
 
+#include "record/crc_tally.h"
 #include "record/key_values.h"
 #include "record/record_copy.h"
+#include "record/record_crc.h"
 #include "record/schema/schema.h"
 #include "record/sort_key.h"
 #include "util/error.h"
@@ -123,33 +125,35 @@ void RecordFilter::preview_records(Bytes records, std::span<bool> is_kept) const
 
 void RecordFilter::filter_batch(Bytes records, std::uint64_t first_ordinal, FilteredBatch& output,
                                 FilterTally* tally) const {
+  const std::size_t record_count = records.size() / input_record_size_;
   // This pass reads the records in order, and leaves them in the cache for the others.
-  if (tally != nullptr) tally->input.add_consecutive(records, input_record_size_, first_ordinal);
+  std::array<std::uint32_t, Condition::kMaxBatchSize> crc_storage;
+  const std::span<std::uint32_t> crcs = std::span(crc_storage).first(record_count);
+  if (tally != nullptr) compute_record_crcs(records, input_record_size_, crcs);
   std::array<bool, Condition::kMaxBatchSize> flags;
-  const std::span<bool> is_kept = std::span(flags).first(records.size() / input_record_size_);
+  const std::span<bool> is_kept = std::span(flags).first(record_count);
   std::ranges::fill(is_kept, true);
   if (condition_) condition_->evaluate(records, first_ordinal, is_kept);
   const std::size_t watched_count = omitted_keys_ ? omitted_keys_->drop_records(records.data(), is_kept) : 0;
   list_ordinals(is_kept, /*expected=*/true, first_ordinal, output.ordinals);
-  copy_parts(parts_, records, first_ordinal, output.ordinals, output.records);
+  const bool keeps_all_fields = parts_.size() == 1 && parts_.front().length == input_record_size_;
+  const bool keeps_all_bytes = keeps_all_fields && output.ordinals.size() == record_count;
+  if (!keeps_all_bytes) copy_parts(records, first_ordinal, output.ordinals, output.copied_records);
+  output.records = keeps_all_bytes ? records : Bytes(output.copied_records);
   if (tally == nullptr) return;
 
-  Tally projected;
-  projected.add_with_ordinals(output.records, aggregation_ ? input_record_size_ : output_schema_.record_size(),
-                              output.ordinals);
-  tally->projected += aggregation_ ? Tally{.record_count = projected.record_count} : projected;
-  tally->watched_record_count += watched_count;
-  const auto add_whole_records = [&](std::span<const std::uint64_t> ordinals, Tally& sum) {
-    copy_parts(std::array{Part{0, input_record_size_}}, records, first_ordinal, ordinals, output.scratch_records);
-    sum.add_with_ordinals(output.scratch_records, input_record_size_, ordinals);
-  };
-  if (parts_.size() == 1 && parts_.front().length == input_record_size_) {
-    tally->kept += projected;
-  } else {
-    add_whole_records(output.ordinals, tally->kept);
+  const Tally input = tally_crcs(crcs, first_ordinal);
+  FilterTally batch{.input = input, .kept = input, .projected = input, .watched_record_count = watched_count};
+  if (!keeps_all_bytes) {
+    batch.projected = {};
+    batch.projected.add_with_ordinals(
+        output.records, keeps_all_fields ? input_record_size_ : output_schema_.record_size(), output.ordinals);
+    batch.kept = keeps_all_fields ? batch.projected : tally_selected_crcs(crcs, first_ordinal, output.ordinals);
+    list_ordinals(is_kept, /*expected=*/false, first_ordinal, output.dropped_ordinals);
+    batch.dropped = tally_selected_crcs(crcs, first_ordinal, output.dropped_ordinals);
   }
-  list_ordinals(is_kept, /*expected=*/false, first_ordinal, output.scratch_ordinals);
-  add_whole_records(output.scratch_ordinals, tally->dropped);
+  if (aggregation_) batch.projected = {.record_count = batch.projected.record_count};
+  *tally += batch;
 }
 
 void RecordFilter::validate_kept_keys(Bytes records, std::uint64_t first_ordinal, const FilteredBatch& batch) const {
@@ -161,14 +165,14 @@ void RecordFilter::validate_kept_keys(Bytes records, std::uint64_t first_ordinal
   }
 }
 
-void RecordFilter::copy_parts(std::span<const Part> parts, Bytes records, std::uint64_t first_ordinal,
-                              std::span<const std::uint64_t> ordinals, std::vector<std::byte>& output) const {
+void RecordFilter::copy_parts(Bytes records, std::uint64_t first_ordinal, std::span<const std::uint64_t> ordinals,
+                              std::vector<std::byte>& output) const {
   std::size_t output_size = 0;
-  for (const Part& part : parts) output_size += part.length;
+  for (const Part& part : parts_) output_size += part.length;
   output.resize(ordinals.size() * output_size);
   if (ordinals.empty()) return;
   std::byte* destination = output.data();
-  for (const Part& part : parts) {
+  for (const Part& part : parts_) {
     const std::byte* const source = records.data() + part.offset;
     run_with_record_copier(part.length, [=, input_size = input_record_size_](auto copy_part) {
       for (std::size_t index = 0; index < ordinals.size(); ++index)

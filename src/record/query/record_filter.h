@@ -14,16 +14,17 @@ namespace pipesort::record {
 
 // What a filter has kept of one batch. Each thread reuses one, so that the buffers stay allocated and in its cache.
 struct FilteredBatch {
-  // Of the output's size, or with sums of the input's.
-  std::vector<std::byte> records;
+  // Of the output's size, or with sums of the input's. They may lie in the input's batch.
+  Bytes records;
   // For each of them: its ordinal in the input. Ascending.
   std::vector<std::uint64_t> ordinals;
   // For the filter's own use.
-  std::vector<std::byte> scratch_records;
-  std::vector<std::uint64_t> scratch_ordinals;
+  std::vector<std::byte> copied_records;
+  std::vector<std::uint64_t> dropped_ordinals;
 };
 
-// The evidence that a filter has lost and invented no record. Each part is computed from its own copy of the bytes.
+// The evidence that a filter has lost and invented no record. What is passed on is tallied from its own
+// bytes, and the rest by its ordinals.
 struct FilterTally {
   // These three are of whole input records.
   Tally input;
@@ -92,8 +93,8 @@ class RecordFilter {
   };
 
   void add_output_fields(const pb::Schema& schema, const google::protobuf::RepeatedPtrField<std::string>& names);
-  void copy_parts(std::span<const Part> parts, Bytes records, std::uint64_t first_ordinal,
-                  std::span<const std::uint64_t> ordinals, std::vector<std::byte>& output) const;
+  void copy_parts(Bytes records, std::uint64_t first_ordinal, std::span<const std::uint64_t> ordinals,
+                  std::vector<std::byte>& output) const;
 
   const std::size_t input_record_size_;
   const KeyFieldMessages key_;

@@ -12,6 +12,8 @@ namespace {
 
 // The copy finds a tile in the CPU cache, where the tally has left it.
 constexpr std::size_t kScanTileBytes = 32 * kKiB;
+// The chunks of a filter do not become runs, and small ones leave most pages of their buffers untouched.
+constexpr std::size_t kMaxFilteredChunkBytes = 2 * kMiB;
 // The merge restarts at each of its limits.
 constexpr std::size_t kMaxLimitCount = 128;
 
@@ -130,7 +132,7 @@ void FileScanner::filter_chunks(const std::stop_token& stop) {
     options_.report_chunk(ordinal - chunk.first_ordinal);
   };
   visit_chunks(
-      std::max<std::size_t>(1, batch_bytes / input_size), read_chunk, [] {}, stop);
+      std::max<std::size_t>(1, std::min(batch_bytes, kMaxFilteredChunkBytes) / input_size), read_chunk, [] {}, stop);
   stage.flush(add_records);
   add_batch();
   const MutexLock lock(mutex_);
