@@ -18,6 +18,7 @@ constexpr std::size_t kKeyCopyCount = 12;
 constexpr std::size_t kKeyCopiesPerThread = 8;
 
 constexpr std::size_t kSampleDivisor = 200;
+constexpr std::size_t kCombinerDivisor = 3;
 // Merge threads synchronize twice per slice. These values give each of several threads a slice of about 1 MiB or more.
 constexpr std::size_t kSliceMemoryDivisor = 40;
 constexpr std::size_t kMemoryBytesPerMergeThread = 52 * kMiB;
@@ -26,8 +27,11 @@ constexpr std::size_t kMemoryBytesPerMergeThread = 52 * kMiB;
 
 MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyFormat& format,
                        std::uint64_t record_count) {
+  const bool has_sums = options.filter != nullptr && options.filter->get_aggregation() != nullptr;
+  const std::size_t combiner_bytes =
+      has_sums ? subtract_saturating(options.memory_bytes, kProcessOverheadBytes) / kCombinerDivisor : 0;
   const std::size_t filter_bytes =
-      options.filter != nullptr ? options.filter->get_memory_bytes(options.thread_count) : 0;
+      options.filter != nullptr ? options.filter->get_memory_bytes(options.thread_count) + combiner_bytes : 0;
   const std::size_t overhead_bytes = kProcessOverheadBytes + kKeyCopyCount * format.get_sort_key_size() +
                                      options.conversion.memory_bytes + filter_bytes;
   const std::size_t usable_bytes = options.memory_bytes - std::min(options.memory_bytes, overhead_bytes);
@@ -45,6 +49,7 @@ MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyForm
         std::min<std::size_t>(plan.thread_count, divide_rounding_up(record_count, plan.chunk_record_count));
   }
   plan.buffer_count = plan.thread_count * FileScanner::kBuffersPerThread;
+  plan.combiner_bytes = combiner_bytes / plan.thread_count;
   plan.sample_bytes = usable_bytes / kSampleDivisor;
   const std::size_t disk_count = std::max<std::size_t>(options.temp_directories.size(), 1);
   plan.store = {

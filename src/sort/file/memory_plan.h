@@ -13,6 +13,8 @@ struct MemoryPlan {
   std::size_t buffer_size = 0;
   std::size_t buffer_count = 0;
   std::size_t sample_bytes = 0;
+  // Of each thread.
+  std::size_t combiner_bytes = 0;
   RunStoreSettings store;
 };
 
