@@ -458,7 +458,9 @@ components:
         deadline_at_risk: {type: boolean}
         record_count: {type: integer, format: int64, minimum: 0}
         checksum: {type: string, description: "valsort's hex. Empty if unknown."}
-        dropped_record_count: {type: integer, format: int64, minimum: 0, description: "Of a sort with unique, whose record_count and checksum are then those of the output."}
+        dropped_record_count: {type: integer, format: int64, minimum: 0, description: "Of a sort with unique or filter, whose record_count and checksum are then those of the output."}
+        input_record_count: {type: integer, format: int64, minimum: 0, description: "What a sort reads."}
+        unmatched_keys: {$ref: "#/components/schemas/UnmatchedKeys"}
         export_directories: {type: array, items: {type: string}, description: "Of an unexport; at most 1,000."}
         recovery_round_count: {type: integer, minimum: 0}
         phases: {type: object, additionalProperties: {type: number}}
@@ -682,6 +684,7 @@ components:
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
         parity_groups: {type: array, items: {$ref: "#/components/schemas/ParityGroup"}}
         contained_job_ids: {type: array, items: {type: string}, description: "The requested IDs of the sorts whose records the dataset has."}
+        filter: {$ref: "#/components/schemas/SortFilter"}
         input_ordinal_hash: {$ref: "#/components/schemas/Id", description: "Of the order of the input, if unique has dropped records."}
         equivalent_ordinal_hashes:
           type: array
@@ -878,6 +881,7 @@ components:
         schema: {$ref: "#/components/schemas/Schema", description: "Default: that of the inputs."}
         partition_like: {type: string, description: "The output gets the partition bounds and the workers of this dataset."}
         unique: {$ref: "#/components/schemas/UniqueMode"}
+        filter: {$ref: "#/components/schemas/RecordFilter"}
         replica_count: {type: integer, minimum: 0, description: "Default: parity from five failure domains on, otherwise 2; the input's count if that is safer."}
         replace: {type: boolean}
         parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
@@ -1151,6 +1155,34 @@ components:
         blanks_first: {type: boolean, description: "A packed, zoned or decimal field of only blanks or zero bytes precedes all numbers."}
         type: {type: string, enum: [bytes, uint_be, uint_le, int_be, int_le, float_be, float_le, packed, zoned, decimal, ebcdic]}
         name: {type: string, description: "A field of the schema. In a request, it can replace offset, length and type."}
+    RecordFilter:
+      description: "The options of filters.md. In every response, condition and omitted_keys are empty."
+      type: object
+      additionalProperties: false
+      properties:
+        condition: {type: string, description: "As for --where."}
+        omitted_keys: {type: string, description: "The hex digits of the file of --omit-keys-from, which may have 4 MiB."}
+        has_hex_keys: {type: boolean}
+        fields: {type: array, items: {type: string}}
+        sum_fields: {type: array, items: {type: string}}
+        counts_records: {type: boolean}
+    SortFilter:
+      description: "The filter of the sort that has written a dataset, with the schema and the key of its input."
+      type: object
+      additionalProperties: false
+      properties:
+        options: {$ref: "#/components/schemas/RecordFilter"}
+        schema: {$ref: "#/components/schemas/Schema"}
+        key: {type: array, items: {$ref: "#/components/schemas/KeyField"}}
+    UnmatchedKeys:
+      description: "The distinct lines of omitted_keys that match no record."
+      type: object
+      additionalProperties: false
+      properties:
+        unmatched_count: {type: integer, format: int64, minimum: 0}
+        key_count: {type: integer, format: int64, minimum: 0}
+        first_line_number: {type: integer, format: int64, minimum: 0}
+        is_upper_bound: {type: boolean, description: "A lost worker may have found records for some of them."}
     Schema:
       description: "The names and types of a record's fields. Its record_size must be that of the records."
       type: object

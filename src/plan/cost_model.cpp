@@ -80,7 +80,7 @@ RangeReceivers describe_receivers(std::span<const pb::NodeHardware> nodes, const
     }
     const std::vector<double> disk_bytes =
         scenario.disk_input_bytes.empty()
-            ? std::vector(disks.size(), shape.get_bytes() / static_cast<double>(nodes.size() * disks.size()))
+            ? std::vector(disks.size(), shape.get_input_bytes() / static_cast<double>(nodes.size() * disks.size()))
             : scenario.disk_input_bytes[index];
     NodeInput& input = receivers.inputs.emplace_back();
     for (const double bytes : disk_bytes) {

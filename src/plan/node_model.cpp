@@ -109,9 +109,11 @@ double get_nominal_rate(const pb::NodeHardware& hardware) {
 
 RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortShape& shape, pb::ExchangeRoute route) {
   RoundShape round{.record_size = shape.record_size,
+                   .input_record_size = shape.input_record_size,
+                   .filter_bytes = shape.filter_bytes,
                    .member_count = nodes.size(),
-                   .bytes_per_member = static_cast<std::uint64_t>(shape.get_bytes()) / nodes.size(),
-                   .range_fraction = shape.sorted_fraction,
+                   .bytes_per_member = static_cast<std::uint64_t>(shape.get_input_bytes()) / nodes.size(),
+                   .range_fraction = shape.sorted_fraction * shape.get_kept_fraction(),
                    .output_replica_count = shape.output_replica_count,
                    .input_unit_bytes = shape.input_unit_bytes,
                    .has_rebuilt_input = shape.rebuilt_fraction > 0,

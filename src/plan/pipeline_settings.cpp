@@ -95,7 +95,8 @@ std::size_t choose_request_bytes(const DiskSummary& disks, std::size_t usable_by
   const std::size_t device_bytes = spills_to_flash ? kMaxFlashRequestBytes : 32 * kMiB;
   const std::size_t max_bytes = std::min(device_bytes, usable_bytes / (11 * std::max<std::size_t>(disks.count, 4)));
   const std::size_t bytes = std::min(std::max(balanced_bytes, kMiB), max_bytes);
-  return std::max({round_up(shape.record_size, kIoAlignment), round_down(bytes, kRequestGranularity),
+  return std::max({round_up(std::max(shape.record_size, shape.input_record_size), kIoAlignment),
+                   round_down(bytes, kRequestGranularity),
                    storage::get_min_stripe_buffer_bytes(shape.parity_unit_bytes)});
 }
 
@@ -110,13 +111,14 @@ void choose_chunks(std::size_t disk_count, std::size_t arena_bytes, const RoundS
   std::size_t bytes = std::max({settings.request_bytes / (is_streamed ? kChunksPerRequest : 1),
                                 shape.has_rebuilt_input ? shape.input_unit_bytes : 0, kMinChunkBytes});
   // Reads cover whole checksum blocks, so an unaligned chunk does not continue the previous one.
-  bytes = std::min(settings.request_bytes, round_up(bytes, std::lcm(shape.record_size, storage::kChecksumBlockSize)));
-  settings.chunk_bytes = shape.record_size * storage::choose_aligned_record_count(shape.record_size, bytes);
+  const std::size_t record_size = shape.get_input_record_size();
+  bytes = std::min(settings.request_bytes, round_up(bytes, std::lcm(record_size, storage::kChecksumBlockSize)));
+  settings.chunk_bytes = record_size * storage::choose_aligned_record_count(record_size, bytes);
   settings.chunks_per_extent = (extent_bytes + settings.chunk_bytes / 2) / settings.chunk_bytes;
   // The second reader queues the continuation of the running read.
   settings.readers_per_disk = disk_count == 1 || settings.chunks_per_extent > 1 ? 2 : 1;
   settings.chunk_buffers_per_disk =
-      shape.record_size > arena_bytes / 64 ? 1 : settings.readers_per_disk + (disk_count == 1 ? 2 : 1);
+      record_size > arena_bytes / 64 ? 1 : settings.readers_per_disk + (disk_count == 1 ? 2 : 1);
   if (shape.kind == pb::merge_round && settings.chunk_buffers_per_disk > 1)
     settings.chunk_buffers_per_disk = kBucketBuffersPerDisk;
 }
@@ -194,7 +196,7 @@ std::size_t count_early_buffers(std::size_t disk_count, std::size_t idle_bytes, 
                                 const PipelineSettings& settings) {
   const std::size_t idle_count = idle_bytes / disk_count / storage::get_read_capacity(settings.chunk_bytes);
   const std::size_t page_record_bytes =
-      settings.page_bytes / (shape.record_size + record::kOrdinalSize) * shape.record_size;
+      settings.page_bytes / (shape.record_size + record::kOrdinalSize) * shape.get_input_record_size();
   const std::size_t full_page_count =
       subtract_saturating(settings.send_page_count, shape.get_target_count() * settings.partition_thread_count);
   const std::size_t absorbed_count = subtract_saturating(full_page_count * page_record_bytes / settings.chunk_bytes,
@@ -248,7 +250,7 @@ void choose_heap_bytes(const record::SortKeyFormat& format, const DiskSummary& d
   const std::size_t index_bytes = std::min(shape.bytes_per_member / kDataBytesPerIndexByte, arena_bytes / 3);
   const std::size_t batch_bytes = settings.batch_page_count * settings.page_bytes;
   settings.sort_heap_bytes = round_up(
-      index_bytes +
+      index_bytes + shape.filter_bytes +
           settings.sort_thread_count * sort::get_sort_heap_bytes(format, batch_bytes, settings.run_compression) +
           sort::get_merge_heap_bytes(format, {.memory_bytes = arena_bytes,
                                               .batch_bytes = batch_bytes,
@@ -425,7 +427,7 @@ sort::RunStoreSettings make_run_store_settings(const PipelineSettings& settings,
           .seek_bytes = settings.seek_bytes,
           .compression = settings.run_compression,
           .expected_bytes = shape.get_range_bytes() / shape.record_size * (shape.record_size + record::kOrdinalSize),
-          .input_record_count = shape.bytes_per_member / shape.record_size * shape.member_count};
+          .input_record_count = shape.bytes_per_member / shape.get_input_record_size() * shape.member_count};
 }
 
 std::uint64_t estimate_retained_bytes(const record::SortKeyFormat& format, const PipelineSettings& settings,

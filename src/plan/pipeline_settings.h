@@ -29,7 +29,10 @@ std::size_t get_arena_bytes(std::size_t memory_bytes);
 inline std::size_t get_max_held_bytes(std::size_t arena_bytes) { return arena_bytes / 8; }
 
 struct RoundShape {
+  // The first three are as in SortShape.
   std::size_t record_size = 0;
+  std::size_t input_record_size = 0;
+  std::size_t filter_bytes = 0;
   std::size_t member_count = 0;
   // Input bytes divided by member_count.
   std::uint64_t bytes_per_member = 0;
@@ -59,6 +62,7 @@ struct RoundShape {
   std::size_t bucket_store_bytes = 0;
   bool may_compress_runs = true;
 
+  std::size_t get_input_record_size() const { return input_record_size > 0 ? input_record_size : record_size; }
   std::size_t get_target_count() const { return kind == pb::direct_round ? member_count : target_count; }
   std::uint64_t get_range_bytes() const {
     return static_cast<std::uint64_t>(range_fraction * static_cast<double>(bytes_per_member));

@@ -11,8 +11,13 @@ inline constexpr double kMaxCompressionRatio = 1e6;
 
 // What the planner needs to know about a sort job.
 struct SortShape {
+  // Of the records that pass the exchange. With a filter, the count is an estimate.
   std::uint64_t record_count = 0;
   std::uint32_t record_size = 100;
+  // Only with a filter: of the records that it reads, and its memory on each node.
+  std::uint64_t input_record_count = 0;
+  std::uint32_t input_record_size = 0;
+  std::size_t filter_bytes = 0;
   std::uint32_t input_replica_count = 1;
   // The size of the input's records divided by their stored size. At least 1.
   double input_compression_ratio = 1;
@@ -50,8 +55,16 @@ struct SortShape {
   // The range of a lost node goes to one other node as a whole.
   bool has_prescribed_ranges = false;
 
-  // Size of one replica of the input or output.
+  // Size of one replica of the output.
   double get_bytes() const { return static_cast<double>(record_count) * record_size; }
+
+  std::uint64_t get_input_record_count() const { return input_record_size > 0 ? input_record_count : record_count; }
+  std::uint32_t get_input_record_size() const { return input_record_size > 0 ? input_record_size : record_size; }
+  double get_input_bytes() const { return static_cast<double>(get_input_record_count()) * get_input_record_size(); }
+  // The sorted bytes for each byte of the input.
+  double get_kept_fraction() const {
+    return input_record_size > 0 && input_record_count > 0 ? get_bytes() / get_input_bytes() : 1;
+  }
 
   bool has_protected_input() const { return input_replica_count > 1 || input_column_count > 0; }
 

@@ -14,6 +14,7 @@ void PieceLedger::add_page(const PieceTrailer& trailer, std::uint64_t record_cou
   piece.scanned_count += trailer.tally.record_count;
   piece.coverage += record::get_ordinal_coverage(trailer.first_ordinal, trailer.tally.record_count);
   piece.tallies[trailer.input_index] += trailer.tally;
+  piece.kept_tally += trailer.kept_tally;
   const std::uint64_t slice_record_count = slices_.count_records(slice_index);
   if (is_complete_[slice_index] || piece.scanned_count > slice_record_count) {
     throw ProofError("slice_index={} with record_count={} has arrived more than once", slice_index, slice_record_count);
@@ -21,6 +22,7 @@ void PieceLedger::add_page(const PieceTrailer& trailer, std::uint64_t record_cou
   if (piece.scanned_count < slice_record_count || piece.received_count != piece.sent_count) return;
   is_complete_[slice_index] = true;
   complete_counts_.coverage += piece.coverage;
+  complete_counts_.kept_tally += piece.kept_tally;
   for (const auto& [input_index, tally] : piece.tallies) complete_counts_.tallies[input_index] += tally;
   open_pieces_.erase(slice_index);
 }
@@ -38,6 +40,7 @@ void PieceLedger::fill_pieces(pb::HeldPieces& pieces) const {
   }
   for (const auto& [input_index, tally] : complete_counts_.tallies)
     (*pieces.mutable_input_scan_tallies())[input_index] = tally.to_message();
+  *pieces.mutable_kept_tally() = complete_counts_.kept_tally.to_message();
   pieces.set_scan_coverage(complete_counts_.coverage);
 }
 

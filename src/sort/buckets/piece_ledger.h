@@ -34,6 +34,7 @@ class PieceLedger {
     std::uint64_t coverage = 0;
     // By input index.
     std::map<std::uint32_t, record::Tally> tallies;
+    record::KeptTally kept_tally;
   };
 
   const SliceMap slices_;

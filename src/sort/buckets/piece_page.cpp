@@ -16,7 +16,9 @@ void visit_trailer_fields(Byte* bytes, Trailer& trailer, Visit visit) {
     ((visit(bytes, fields), bytes += sizeof fields), ...);
   };
   visit_all(trailer.first_ordinal, trailer.input_index, trailer.sent_record_count, trailer.tally.record_count,
-            trailer.tally.checksum, trailer.tally.ordinal_hash);
+            trailer.tally.checksum, trailer.tally.ordinal_hash, trailer.kept_tally.projected.record_count,
+            trailer.kept_tally.projected.checksum, trailer.kept_tally.projected.ordinal_hash,
+            trailer.kept_tally.watched_record_count);
 }
 
 }  // namespace
@@ -59,8 +61,10 @@ void PieceFramer::start_chunk(std::uint64_t first_ordinal, std::uint32_t input_i
   sent_record_counts_.assign(holders_.size(), 0);
 }
 
-void PieceFramer::finish_chunk(Partitioner& partitioner, const record::Tally& tally) {
+void PieceFramer::finish_chunk(Partitioner& partitioner, const record::Tally& tally,
+                               const record::KeptTally& kept_tally) {
   trailer_.tally = tally;
+  trailer_.kept_tally = kept_tally;
   is_finishing_ = true;
   partitioner.flush();
   for (std::uint32_t index = 0; index < holders_.size() && tally.record_count > 0; ++index) {

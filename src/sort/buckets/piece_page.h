@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "record/tally.h"
+#include "record/query/kept_tally.h"
 #include "sort/partition/holder_table.h"
 #include "sort/partition/partitioner.h"
 #include "sort/partition/slice_map.h"
@@ -20,9 +20,10 @@ struct PieceTrailer {
   // the tally of the whole chunk.
   std::uint64_t sent_record_count = 0;
   record::Tally tally;
+  record::KeptTally kept_tally;
 };
 
-inline constexpr std::size_t kPieceTrailerSize = 52;
+inline constexpr std::size_t kPieceTrailerSize = 92;
 
 struct PiecePage {
   Bytes tagged_records;
@@ -49,7 +50,7 @@ class PieceFramer {
                    std::vector<std::optional<std::uint32_t>> holders);
   // Flushes `partitioner`, and sends every holder its last page. `tally` covers the records from first_ordinal on that
   // the partitioner has got.
-  void finish_chunk(Partitioner& partitioner, const record::Tally& tally);
+  void finish_chunk(Partitioner& partitioner, const record::Tally& tally, const record::KeptTally& kept_tally = {});
 
  private:
   const std::size_t tagged_size_;
