@@ -1,5 +1,6 @@
 #include "sort/partition/sample.h"
 
+#include <array>
 #include <numeric>
 
 namespace pipesort::sort {
@@ -40,10 +41,38 @@ void Sample::store_records(std::size_t key_index, Bytes records, std::uint64_t f
   }
 }
 
-void Sample::sort() {
+void Sample::sort(const std::vector<bool>& is_dropped) {
   sorted_indexes_.resize(block_count_ * records_per_block_);
   std::iota(sorted_indexes_.begin(), sorted_indexes_.end(), 0);
+  if (!is_dropped.empty()) std::erase_if(sorted_indexes_, [&](std::uint32_t index) { return is_dropped[index]; });
   std::ranges::sort(sorted_indexes_, {}, [&](std::uint32_t index) { return get_key(index); });
+}
+
+// Chao's estimator gives the number of unseen keys from those that lie in only one or two blocks.
+void Sample::combine_equal_keys(std::uint64_t record_count, std::size_t table_capacity, std::size_t table_count) {
+  std::vector<std::uint32_t> distinct_indexes;
+  std::array<double, 3> key_counts_by_block_count{};
+  double occurrence_count = 0;
+  for (auto first = sorted_indexes_.begin(), end = first; first != sorted_indexes_.end(); first = end) {
+    end = std::find_if(first, sorted_indexes_.end(), [&](auto index) { return get_key(index) != get_key(*first); });
+    distinct_indexes.push_back(*first);
+    std::transform(first, end, first, [&](std::uint32_t index) { return index / records_per_block_; });
+    std::sort(first, end);
+    const std::size_t block_count = std::unique(first, end) - first;
+    occurrence_count += static_cast<double>(block_count);
+    if (block_count < key_counts_by_block_count.size()) ++key_counts_by_block_count[block_count];
+  }
+  sorted_indexes_ = std::move(distinct_indexes);
+  if (sorted_indexes_.empty()) return;
+  const auto [none, once, twice] = key_counts_by_block_count;
+  const auto seen_count = static_cast<double>(sorted_indexes_.size());
+  const double key_count = seen_count + once * (once - 1) / (2 * (twice + 1));
+  if (key_count <= static_cast<double>(table_capacity)) {
+    const double sampled_fraction =
+        static_cast<double>(block_count_ * records_per_block_) / static_cast<double>(record_count);
+    occurrence_count = std::min(occurrence_count, key_count * static_cast<double>(table_count) * sampled_fraction);
+  }
+  weight_factor_ = occurrence_count / seen_count;
 }
 
 bool Sample::has_many_ties() const {
@@ -76,14 +105,15 @@ pb::SampleSummary Sample::summarize(const KeyRangeMessages& ranges, std::uint64_
   for (std::size_t index = 0; index < quantile_count; ++index) {
     summary.mutable_quantiles()->append(get_key(key_indexes[(index * key_indexes.size() + phase) / quantile_count]));
   }
-  const double key_weight = static_cast<double>(record_count) / static_cast<double>(sorted_indexes_.size());
+  const double key_weight =
+      weight_factor_ * static_cast<double>(record_count) / static_cast<double>(block_count_ * records_per_block_);
   summary.set_quantile_size(key_size_);
   summary.set_quantile_weight(key_weight * static_cast<double>(key_indexes.size()) /
                               static_cast<double>(quantile_count));
   const double key_variance =
       estimate_block_variance(key_indexes, std::min(member_count, kMaxBinCount), could_have_more_keys);
   // The factor (key_weight - 1) makes the variance zero if every record was sampled.
-  summary.set_variance(key_variance * key_weight * (key_weight - 1) / static_cast<double>(member_count));
+  summary.set_variance(key_variance * key_weight * std::max(0.0, key_weight - 1) / static_cast<double>(member_count));
   return summary;
 }
 

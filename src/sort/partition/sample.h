@@ -29,8 +29,13 @@ class Sample {
   // b * records_per_block. Calls for disjoint keys may run concurrently.
   void store_records(std::size_t key_index, Bytes records, std::uint64_t first_ordinal);
 
-  // Sorts the keys. Call it once, after all records have been stored and before the functions below.
-  void sort();
+  // Sorts the keys. Call it once, after all records have been stored and before the functions below. Those for
+  // which `is_dropped` is set stand for records that are not sorted.
+  void sort(const std::vector<bool>& is_dropped = {});
+
+  // For keys without ordinals: keeps one of each, and lets them stand for the partial totals that `table_count` hash
+  // tables of `table_capacity` keys make of `record_count` records.
+  void combine_equal_keys(std::uint64_t record_count, std::size_t table_capacity, std::size_t table_count);
 
   // Returns whether truncation has made many keys equal, so that splitters could not divide them.
   bool has_many_ties() const;
@@ -56,6 +61,8 @@ class Sample {
   std::size_t records_per_block_;
   Buffer storage_;
   std::vector<std::uint32_t> sorted_indexes_;
+  // What a key stands for, relative to the records of its part of the input.
+  double weight_factor_ = 1;
 };
 
 }  // namespace pipesort::sort

@@ -160,8 +160,9 @@ class SampleReader {
 
 }  // namespace
 
-KeyWindow::KeyWindow(const record::SortKeyFormat& record_format)
-    : offset(choose_key_window(record_format).first), format(make_window_format(record_format)) {}
+KeyWindow::KeyWindow(const record::SortKeyFormat& record_format, bool needs_whole_records)
+    : offset(needs_whole_records ? 0 : choose_key_window(record_format).first),
+      format(needs_whole_records ? record_format : make_window_format(record_format)) {}
 
 void read_sample_pieces(Round& round, std::span<const SamplePiece> pieces, const KeyWindow& window,
                         storage::ReadMode mode, const std::stop_token& stop, const StoreFunction& store_records) {

@@ -15,8 +15,8 @@ struct SamplePiece {
 
 // The bytes of each record that a sample reads. Unless that is the whole record, each piece has only one.
 struct KeyWindow {
-  // Leaves out the bytes around the key fields of a large record.
-  explicit KeyWindow(const record::SortKeyFormat& record_format);
+  // Leaves out the bytes around the key fields of a large record, unless `needs_whole_records`.
+  explicit KeyWindow(const record::SortKeyFormat& record_format, bool needs_whole_records = false);
 
   std::size_t offset;
   // Encodes a window as the round's format encodes the record. Its record size is that of the window.

@@ -12,6 +12,7 @@
 #include "util/random_id.h"
 #include "util/slowness.h"
 #include "worker/round/presorted_index.h"
+#include "worker/round/sample_filter.h"
 #include "worker/round/sample_reader.h"
 
 namespace pipesort::worker {
@@ -48,7 +49,7 @@ class Sampler {
       : round_(round),
         disk_read_bytes_(disk_read_bytes),
         member_count_(round.spec.members().size()),
-        window_(round.format) {
+        window_(round.input_format, /*needs_whole_records=*/round.spec.has_filter()) {
     for (std::size_t index = 0; index < round.input.get_file_count(); ++index) {
       if (round.input.get_file(index).record_count() == 0) continue;
       scan_record_count_ += round.input.get_file(index).record_count();
@@ -67,7 +68,8 @@ class Sampler {
       return summary;
     }
     // A single member needs no splitters, but it needs cuts.
-    if (record_count_ > 0 && !round_.spec.skips_sample() && (member_count_ > 1 || round_.spec.may_reread())) {
+    if (record_count_ > 0 && !round_.spec.skips_sample() &&
+        (member_count_ > 1 || round_.spec.may_reread() || round_.filter)) {
       if (block_count == 0) {
         block_count = std::min(plan::kFirstStageBlockCount,
                                1 + record_count_ * round_.spec.record_size() / plan::kMinStratumBytes);
@@ -95,7 +97,8 @@ class Sampler {
     if (pieces.empty()) return;
     std::ranges::shuffle(pieces, random_);
     const std::size_t max_key_size = std::min(kClusterSplitterBytes / member_count_, kMaxProbeBytes / pieces.size());
-    const std::size_t key_size = std::min(round_.format.get_sort_key_size(), std::max(kShortKeySize, max_key_size));
+    const std::size_t key_size =
+        std::min(get_max_quantile_size(round_, /*is_probe=*/true), std::max(kShortKeySize, max_key_size));
     read_sample_pieces(round_, pieces, window_, storage::ReadMode::kVerified, stop,
                        [&](const SamplePiece& piece, Bytes record) {
                          std::string key(key_size, '\0');
@@ -107,7 +110,7 @@ class Sampler {
   }
 
   pb::SampleSummary summarize_blocks(std::uint64_t block_count, const std::stop_token& stop) {
-    const std::size_t sort_key_size = round_.format.get_sort_key_size();
+    const std::size_t sort_key_size = get_max_quantile_size(round_, /*is_probe=*/false);
     std::optional<sort::Sample> sample(read_sample(block_count, std::min(sort_key_size, kShortKeySize), stop));
     if (sort_key_size > kShortKeySize && sample->has_many_ties()) {
       sample.reset();
@@ -148,11 +151,13 @@ class Sampler {
     sort::Sample sample(window_.format, key_size, block_count, records_per_block,
                         arena->allocate(block_count * records_per_block * key_size, stop));
 
+    SampleFilter filter(round_, block_count * records_per_block);
     read_sample_pieces(round_, choose_pieces(block_count, records_per_block), window_, storage::ReadMode::kSample, stop,
                        [&](const SamplePiece& piece, Bytes records) {
                          sample.store_records(piece.key_index, records, round_.input.get_first_ordinal(piece.chunk));
+                         filter.add_records(piece.key_index, records);
                        });
-    sample.sort();
+    filter.sort_sample(sample, record_count_);
     return sample;
   }
 

@@ -178,9 +178,11 @@ void SendMachine::finish_read(ChunkRead read, const ChunkOutcome& outcome) {
   if (read.step > 0) late_record_count_ += read.chunk.record_count;
   if (read.is_first_read()) {
     tally_ += outcome.tally;
+    kept_tally_ += outcome.kept_tally;
     tallies_by_input_[input_.get_file(read.chunk.file_index).input_index()] += outcome.tally;
     coverage_ += record::get_ordinal_coverage(input_.get_first_ordinal(read.chunk), read.chunk.record_count);
-    if (input_.get_dataset(read.chunk.file_index).is_presorted()) {
+    // The ledger has no tally of what a filter keeps.
+    if (input_.get_dataset(read.chunk.file_index).is_presorted() && !input_.get_spec().has_filter()) {
       presorted_ledger_.add_read(read.step, input_.get_file(read.chunk.file_index).input_index(),
                                  input_.get_first_ordinal(read.chunk), outcome.tally);
     }
@@ -245,6 +247,7 @@ void SendMachine::fill_result(pb::RoundResult& result) const {
   *result.mutable_scan_tally() = tally_.to_message();
   for (const auto& [index, tally] : tallies_by_input_)
     (*result.mutable_input_scan_tallies())[index] = tally.to_message();
+  if (input_.get_spec().has_filter()) *result.mutable_kept_tally() = kept_tally_.to_message();
   result.set_scan_coverage(coverage_);
   *result.mutable_presorted_scan() = presorted_ledger_.sum_steps(marker_);
   result.set_shared_read_bytes(shared_read_bytes_);

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "exchange/marker.h"
-#include "record/tally.h"
+#include "record/query/kept_tally.h"
 #include "sort/partition/reread_schedule.h"
 #include "worker/round/presorted_ledger.h"
 #include "worker/round/source_policy.h"
@@ -15,6 +15,8 @@ struct ChunkOutcome {
   // Of a first read: the tally of all its records, and their CRC-32 if it has a cut and no block checksums.
   record::Tally tally;
   std::optional<std::uint32_t> crc;
+  record::KeptTally kept_tally;
+  // Includes those that the filter has dropped.
   std::uint64_t sent_record_count = 0;
   // The records at the end of a local read that follow a corrupt block. The other fields do not cover them.
   std::uint64_t damaged_record_count = 0;
@@ -136,6 +138,7 @@ class SendMachine {
   exchange::Marker marker_ = 0;
 
   record::Tally tally_;
+  record::KeptTally kept_tally_;
   std::map<std::uint32_t, record::Tally> tallies_by_input_;
   std::uint64_t coverage_ = 0;
   PresortedLedger presorted_ledger_;

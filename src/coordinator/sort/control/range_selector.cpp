@@ -60,7 +60,7 @@ RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, c
     return Outcome::kSelected;
   }
   const bool may_extend = control_.partitions.empty() && !spec.skips_sample();
-  block_count_ = may_extend ? plan::choose_sample_block_count(summaries, shape_.record_size) : 0;
+  block_count_ = may_extend ? plan::choose_sample_block_count(summaries, shape_.get_input_record_size()) : 0;
   if (block_count_ > 0) {
     ++stage_;
     return Outcome::kSampleExtended;
@@ -69,7 +69,7 @@ RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, c
   if (spec.skips_sample()) {
     sample_.restore_quantiles(spec, summaries);
   } else {
-    const record::SortKeyFormat format(spec.record_size(), spec.key());
+    const record::SortKeyFormat format(shape_.record_size, spec.key());
     for (pb::SampleSummary& summary : summaries) place_quantiles_for_unique(format, spec.unique(), summary);
     sample_.store_quantiles(spec, summaries);
   }

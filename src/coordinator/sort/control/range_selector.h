@@ -33,6 +33,7 @@ class RangeSelector {
   // Ignores a summary of an earlier stage.
   void add_summary(std::uint32_t member_index, const pb::SampleSummary& summary);
   bool has_all_summaries() const { return std::cmp_equal(summaries_.size(), plan_.members_size()); }
+  const std::map<std::uint32_t, pb::SampleSummary>& get_summaries() const { return summaries_; }
   // Consumes the summaries, which must be complete. `groups` is null in a direct round. Throws as refuse_range() does.
   Outcome select_ranges(const pb::RoundSpec& spec, const WorkerMap& workers, GroupedRound* groups);
 

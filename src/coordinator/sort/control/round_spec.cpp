@@ -38,21 +38,22 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   pb::RoundSpec spec;
   spec.set_round_id(plan.round_id());
   spec.set_output_dataset_id(context.get_output_dataset_id());
-  spec.set_record_size(parameters.shape.record_size);
+  spec.set_record_size(parameters.shape.get_input_record_size());
+  if (parameters.filter) *spec.mutable_filter() = *parameters.filter;
   *spec.mutable_key() = parameters.key;
   spec.set_unique(parameters.unique);
   spec.set_compresses_output(parameters.shape.compresses_output);
   spec.set_compression_ratio(parameters.shape.input_compression_ratio);
-  spec.set_input_record_count(parameters.shape.record_count);
+  spec.set_input_record_count(parameters.shape.get_input_record_count());
   *spec.mutable_members() = plan.members();
   spec.set_uplink_share_bytes_per_second(find_uplink_limit(list_member_workers(plan, context.get_workers())));
   spec.set_input_unit_bytes(parameters.shape.input_unit_bytes);
   spec.set_has_rebuilt_input(!plan.rebuilt_shares().empty());
-  spec.set_page_bytes(plan::choose_page_bytes({.record_size = spec.record_size(),
+  spec.set_page_bytes(plan::choose_page_bytes({.record_size = parameters.shape.record_size,
                                                .member_count = static_cast<std::size_t>(plan.members_size()),
                                                .reserve_bytes = context.get_budget().reserve_bytes()},
                                               find_min_memory_bytes(plan, context.get_workers())));
-  spec.set_range_fraction(estimate_range_fraction(parameters, progress));
+  spec.set_range_fraction(estimate_range_fraction(parameters, progress) * parameters.shape.get_kept_fraction());
   spec.set_max_output_record_count(admission.max_output_record_count);
   spec.set_may_reread(admission.model.prediction.exchange_route() == pb::ExchangeRoute::deferred);
   if (groups == nullptr) *spec.mutable_tallied_ordinal_bounds() = progress.presorted_scan().ordinal_bounds();
@@ -64,6 +65,8 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
       dataset.set_unit_record_count(input.manifest->header().parity_unit_record_count());
   }
   if (groups != nullptr) groups->fill_common_spec(find_min_memory_bytes(plan, context.get_workers()), spec);
+  if (spec.kind() == pb::merge_round && spec.has_filter())
+    spec.mutable_filter()->mutable_definition()->mutable_options()->clear_omitted_keys();
   return spec;
 }
 
