@@ -4,6 +4,7 @@
 
 #include "coordinator/core/imported_file_set.h"
 #include "coordinator/core/lease_table.h"
+#include "coordinator/core/literals.h"
 #include "coordinator/health/protection.h"
 #include "coordinator/health/slow_parts.h"
 #include "coordinator/leader/drain_monitor.h"
@@ -113,7 +114,7 @@ struct Coordinator::State {
 
   pb::JobStatus get_status(const std::string& key) const {
     const JobRunner* job = queue.find_job(key);
-    return job != nullptr ? queue.get_status(*job) : cluster.history.get_status(key);
+    return hide_literals(job != nullptr ? queue.get_status(*job) : cluster.history.get_status(key));
   }
 
   // Returns null if the attempt has succeeded. Throws its error if it has ended otherwise.
@@ -234,6 +235,7 @@ pb::JobList Coordinator::list_jobs() const {
   }
   pb::JobList list;
   for (auto& [sequence, status] : statuses) {
+    status = hide_literals(std::move(status));
     status.clear_nodes();
     status.clear_events();
     status.clear_utilization();
@@ -314,7 +316,7 @@ pb::DatasetList Coordinator::find_importing_datasets(const pb::ImportedFile& fil
 }
 
 pb::Manifest Coordinator::get_manifest(const std::string& name) const {
-  return *state_->cluster.datasets.get_by_name(name)->get_manifest();
+  return hide_literals(*state_->cluster.datasets.get_by_name(name)->get_manifest());
 }
 
 pb::DatasetList Coordinator::remove_dataset(const std::string& name, std::optional<std::uint64_t> dataset_id,
