@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "coordinator/core/literals.h"
 #include "coordinator/leader/job_descriptor.h"
 #include "net/s3/object_url.h"
 #include "proto/api_server.pb.h"
@@ -21,7 +22,7 @@ void add_job_fields(const std::string& body, net::AuditRecord& record) {
   RequestNames names = get_request_names(request);
   if (names.has_output) names.inputs.push_back(names.output);
   record.add_field("datasets", fmt::to_string(fmt::join(names.inputs, " ")));
-  pb::JobRequest arguments = request;
+  pb::JobRequest arguments = hide_literals(request);
   // Up to 32 KiB of the client's own paths.
   if (arguments.has_put()) arguments.mutable_put()->clear_source_paths();
   record.add_field("request", format_json(arguments));
