@@ -52,7 +52,8 @@ bool check_run_disks(Round& round, sort::RunStore& store, double merge_seconds, 
   const std::optional<std::size_t> disk_index = round.state.modify([&](RoundState& state) {
     SourcePolicy& policy = state.machine.get_sender().get_policy();
     for (std::size_t index = 0; index < run_bytes.size(); ++index) policy.set_run_bytes(index, run_bytes[index]);
-    return detector.find_slow_disk(merge_seconds, policy, run_bytes, remaining_record_count * round.spec.record_size());
+    return detector.find_slow_disk(merge_seconds, policy, run_bytes,
+                                   remaining_record_count * round.format.get_record_size());
   });
   if (!disk_index) return false;
   abandon_unmerged_records(
@@ -249,7 +250,8 @@ RangeBuilder::Output RangeBuilder::merge_runs(sort::RunStore& store, const std::
   PartitionSink sink(round_, declared_record_count, output_record_count_, stop);
   const sort::MergeOptions options{
       round_.spec.unique(), round_.state.read([](const RoundState& state) { return state.machine.get_own_ranges(); }),
-      std::bind_front(abandon_unmerged_records, std::ref(round_))};
+      std::bind_front(abandon_unmerged_records, std::ref(round_)),
+      round_.filter ? round_.filter->get_aggregation() : nullptr};
   const sort::MergeResult merged = store.merge(sink, round_.settings.merge_extra_bytes, stop, options);
   round_.state.modify([](RoundState& state) { state.machine.start_sync(); });
   round_.context.notify();

@@ -4,9 +4,17 @@
 #include <utility>
 
 #include "coordinator/sort/control/round_spec.h"
+#include "coordinator/sort/sort_filter.h"
 #include "plan/cost_model.h"
 
 namespace pipesort::coordinator {
+namespace {
+
+// A plan for too many records costs a shorter direct round less than a second sample does.
+constexpr double kMinReplannedScanSeconds = 30;
+constexpr double kMaxReplannedKeptFraction = 0.75;
+
+}  // namespace
 
 RoundController::RoundController(ResumableJobContext& context, const SortParameters& parameters,
                                  pb::SortProgress& progress, JobSample& sample, BreakdownRecorder& breakdown,
@@ -86,13 +94,28 @@ void RoundController::record_bypassed_replicas(std::uint32_t index, const pb::Ro
 // One overflow may come from a poor sample.
 void RoundController::check_range_overflow(std::uint32_t index) {
   sample_.discard();
+  if (parameters_.filter) progress_.mutable_filter()->set_sorted_record_count(parameters_.shape.input_record_count);
   if (!parameters_.partition_control.is_active()) return;
   if (progress_.first_overflow_round() == 0) progress_.set_first_overflow_round(progress_.round_count());
   if (progress_.first_overflow_round() == progress_.round_count()) return;
   range_selector_.refuse_range(index, std::nullopt);
 }
 
+void RoundController::estimate_sorted_records() {
+  const plan::SortShape& shape = parameters_.shape;
+  const std::uint64_t count = estimate_sorted_record_count(shape, range_selector_.get_summaries());
+  progress_.mutable_filter()->set_sorted_record_count(count);
+  context_.add_event("filter_sampled", fmt::format("at most about record_count={} of {} have to be sorted", count,
+                                                   shape.input_record_count));
+  const bool is_far_less =
+      static_cast<double>(count) < kMaxReplannedKeptFraction * static_cast<double>(shape.record_count);
+  needs_new_plan_ = count > shape.record_count ||
+                    (is_far_less && (groups_ || plan_.predicted_scan_seconds() >= kMinReplannedScanSeconds));
+}
+
 void RoundController::select_ranges() {
+  if (needs_sorted_record_estimate(parameters_, progress_)) estimate_sorted_records();
+  if (needs_new_plan_) return;
   switch (range_selector_.select_ranges(tasks_.get_spec(), context_.get_workers(), groups_.get())) {
     case RangeSelector::Outcome::kSampleExtended:
       context_.add_event("sample_extended",

@@ -39,7 +39,9 @@ class RoundController {
   std::vector<TaskId> list_task_ids() const { return tasks_.list_task_ids(); }
 
   // The round ends before its ranges are chosen, because a member was lost or it is suspended.
-  bool is_aborted() const { return is_aborted_ || is_suspended_; }
+  bool is_aborted() const { return is_aborted_ || is_suspended_ || needs_new_plan_; }
+  // The sample shows that the filter keeps far more or less than the plan assumes.
+  bool needs_new_plan() const { return needs_new_plan_; }
   bool is_suspended() const { return is_suspended_; }
   // Every active member has reported its result, and its parity.
   bool is_finished() const { return has_ranges() && members_.has_all_results() && parity_.is_finished(); }
@@ -50,6 +52,7 @@ class RoundController {
   void handle_report(std::uint32_t index, const pb::TaskReport& report);
   void check_range_overflow(std::uint32_t index);
   void record_bypassed_replicas(std::uint32_t index, const pb::RoundProgress& progress);
+  void estimate_sorted_records();
   void select_ranges();
   void advise_members();
   void offload_output();
@@ -71,6 +74,7 @@ class RoundController {
   OffloadController offload_controller_;
   bool is_aborted_ = false;
   bool is_suspended_ = false;
+  bool needs_new_plan_ = false;
 };
 
 }  // namespace pipesort::coordinator
