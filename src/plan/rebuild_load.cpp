@@ -22,7 +22,7 @@ RebuildLoad estimate_rebuild_load(const SortShape& shape, double rebuilt_fractio
   const std::size_t ring_size = shape.input_column_count + storage::kMaxParityCount;
   const double layout_count =
       count_parity_layouts(static_cast<std::size_t>(std::lround(remaining_count + lost_count)), ring_size,
-                           static_cast<std::uint64_t>(shape.get_bytes()), shape.input_unit_bytes);
+                           static_cast<std::uint64_t>(shape.get_input_bytes()), shape.input_unit_bytes);
 
   // For one lost node. The busiest source is in at least one of its rings, and at most in all.
   const double mean_reads = column_count / remaining_count;

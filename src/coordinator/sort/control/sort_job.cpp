@@ -5,8 +5,10 @@
 
 #include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/round_limit.h"
+#include "coordinator/sort/sort_filter.h"
 #include "coordinator/sort/sort_progress.h"
 #include "coordinator/sort/unique_keys.h"
+#include "coordinator/tasks/worker_selection.h"
 #include "sort/partition/key_range.h"
 
 namespace pipesort::coordinator {
@@ -98,6 +100,7 @@ bool SortJob::suspend() {
 }
 
 void SortJob::handle_round_change() {
+  update_sorted_record_count(progress_, parameters_);
   if (round_->is_aborted() || round_->is_finished()) {
     end_round();
     choose_next_step();
@@ -120,7 +123,12 @@ void SortJob::handle_round_change() {
 void SortJob::end_round() {
   breakdown_.end_round();
   const std::vector<TaskId> task_ids = round_->list_task_ids();
-  if (round_->is_suspended()) {
+  if (round_->needs_new_plan()) {
+    is_admitted_ = false;
+    progress_.clear_parity_unit_record_count();
+    progress_.clear_round();
+    holders_.discard();
+  } else if (round_->is_suspended()) {
     progress_.clear_round();
   } else if (round_->is_aborted()) {
     context_.add_event("round_restarted", "a member left before the ranges were chosen");
@@ -131,6 +139,7 @@ void SortJob::end_round() {
     if (has_ended_distribution_) holders_.add_round_pieces(round_->get_members());
     add_round_results(round_->get_members(), parameters_, progress_);
     remove_ranges_with_lost_keys();
+    update_sorted_record_count(progress_, parameters_);
     // The workers keep the results for a new leader until this commit.
     context_.commit_progress(progress_);
   }
@@ -344,6 +353,12 @@ void SortJob::announce_round(const pb::RoundPlan& plan) {
 
 void SortJob::start_round() {
   check_round_limit();
+  // If there is no room for all records, this round only samples what the filter keeps.
+  if (needs_sorted_record_estimate(parameters_, progress_) &&
+      !has_space_for_sort(parameters_, list_writable_workers(context_.get_workers()), context_.get_space_ledger(),
+                          context_.get_job_id(), std::nullopt)) {
+    parameters_.shape.record_count = 1;
+  }
   pb::RoundPlan plan;
   const SortAdmission admission = admit_round(plan);
   std::unique_ptr<GroupedRound> groups = plan_groups(admission, plan);
@@ -373,13 +388,8 @@ void SortJob::prescribe_ranges(pb::RoundPlan& plan) {
 }
 
 void SortJob::fill_status(pb::JobStatus& status) const {
-  status.set_record_count(parameters_.shape.record_count);
+  fill_record_counts(parameters_, progress_, commit_.is_running(), status);
   if (round_ && round_->get_members().get_phase() == pb::RoundProgress::exchange) status.set_bottleneck(uneven_input_);
-  if (parameters_.unique != pb::keep_all) {
-    if (commit_.is_running()) fill_unique_result(progress_.finished_ranges(), status);
-  } else if (progress_.has_input_tally()) {
-    status.set_checksum(record::Tally::from_message(progress_.input_tally()).format_checksum());
-  }
   status.set_recovery_round_count(count_recovery_rounds());
   fill_sort_progress(progress_, round_ ? &round_->get_members() : nullptr, status);
   for (const pb::ParityGroup& group : progress_.parity_groups()) {

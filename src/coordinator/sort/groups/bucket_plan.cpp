@@ -73,8 +73,8 @@ pb::BucketPlan create_bucket_plan(const plan::SortShape& shape, WorkerList recei
   for (std::size_t index = 0; index < receivers.size(); ++index)
     add_holder(*receivers[index], group_indexes[index], buckets);
   const std::vector<pb::NodeHardware> nodes = list_usable_hardware(receivers);
-  *buckets.mutable_slices() = plan::choose_slice_layout({.record_count = shape.record_count,
-                                                         .record_size = shape.record_size,
+  *buckets.mutable_slices() = plan::choose_slice_layout({.record_count = shape.get_input_record_count(),
+                                                         .record_size = shape.get_input_record_size(),
                                                          .member_count = receivers.size(),
                                                          .max_group_size = std::ranges::max(group_sizes),
                                                          .seek_bytes = find_typical_seek_bytes(nodes)});

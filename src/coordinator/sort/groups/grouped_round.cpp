@@ -84,7 +84,7 @@ void GroupedRound::fill_common_spec(std::size_t min_memory_bytes, pb::RoundSpec&
   spec.set_kind(progress_.round().kind());
   spec.set_may_reread(true);
   spec.set_page_bytes(
-      plan::make_group_round_shape({.record_size = spec.record_size()}, spec.kind(),
+      plan::make_group_round_shape({.record_size = parameters_.shape.record_size}, spec.kind(),
                                    is_merge ? std::ranges::max(buckets.group_sizes()) : buckets.group_sizes_size(),
                                    min_memory_bytes)
           .page_bytes);

@@ -26,6 +26,7 @@ void PieceTable::add_pieces(std::uint32_t group_index, const pb::HeldPieces& pie
   std::ranges::transform(pieces.bucket_record_counts(), counts, counts.begin(), std::plus());
   for (const auto& [input_index, tally] : pieces.input_scan_tallies())
     group.input_tallies[input_index] += record::Tally::from_message(tally);
+  group.kept_tally += record::KeptTally::from_message(pieces.kept_tally());
   group.coverage += pieces.scan_coverage();
 }
 
@@ -55,6 +56,7 @@ pb::RoundResult PieceTable::get_scan(std::uint32_t group_index) const {
     sum += tally;
   }
   *scan.mutable_scan_tally() = sum.to_message();
+  *scan.mutable_kept_tally() = groups_[group_index].kept_tally.to_message();
   scan.set_scan_coverage(groups_[group_index].coverage);
   return scan;
 }

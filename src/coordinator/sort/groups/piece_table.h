@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "proto/catalog.pb.h"
-#include "record/tally.h"
+#include "record/query/kept_tally.h"
 
 namespace pipesort::coordinator {
 
@@ -40,6 +40,7 @@ class PieceTable {
     std::uint32_t held_count = 0;
     std::vector<std::uint64_t> bucket_record_counts;
     std::map<std::uint32_t, record::Tally> input_tallies;
+    record::KeptTally kept_tally;
     std::uint64_t coverage = 0;
   };
 
