@@ -7,6 +7,7 @@
 #include "plan/pipeline_settings.h"
 #include "plan/ranges/quantile_merger.h"
 #include "record/query/record_filter.h"
+#include "record/schema/schema.h"
 
 namespace pipesort::coordinator {
 namespace {
