@@ -50,6 +50,12 @@ CatalogEntries EtcdCatalogStore::load() {
   return std::move(snapshot.entries);
 }
 
+RevisionOffset EtcdCatalogStore::measure_revision_offset() {
+  RevisionOffset offset;
+  retry_request([&] { offset = client_.measure_revision_offset(guard_.key); });
+  return offset;
+}
+
 void EtcdCatalogStore::restore(const CatalogEntries& entries) {
   CatalogEntries old_entries = read_snapshot().entries;
   if (old_entries.erase(kRestoreMarkerKey) == 0 && !old_entries.empty()) {

@@ -20,6 +20,9 @@ class EtcdCatalogStore final : public CatalogStore {
   CatalogEntries load() override;
   void commit(const CatalogEntries& puts, const std::vector<std::string>& deletes) override;
 
+  // Throws LeadershipLost.
+  RevisionOffset measure_revision_offset();
+
   // Writes `entries` once, in many transactions. If it is interrupted, load() refuses the catalog until it has been
   // repeated. Throws RefusedError if the catalog has any other entries, and LeadershipLost.
   void restore(const CatalogEntries& entries);

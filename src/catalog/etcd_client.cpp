@@ -150,6 +150,22 @@ std::int64_t EtcdClient::get_revision() {
   return get_integer(gateway_.post("maintenance/status", Json::object()).at("header"), "revision");
 }
 
+RevisionOffset EtcdClient::measure_revision_offset(const std::string& key) {
+  // A status is not linearizable, and its fields are not read atomically, so two linearizable reads bound the revision
+  // at its Raft index.
+  const auto read_revision = [&] {
+    return get_integer(gateway_.post("kv/range", {{"key", encode_base64(key)}}).at("header"), "revision");
+  };
+  const std::int64_t min_revision = read_revision();
+  const Json status = gateway_.post("maintenance/status", Json::object());
+  const std::int64_t member_revision = get_integer(status.at("header"), "revision");
+  if (member_revision < min_revision) {
+    throw UnavailableError("an etcd member has revision={}, expected at least {}", member_revision, min_revision);
+  }
+  const std::int64_t raft_index = get_integer(status, "raftIndex");
+  return {.lower_bound = min_revision - raft_index, .upper_bound = read_revision() - raft_index};
+}
+
 std::vector<std::string> EtcdClient::list_unstarted_members() {
   std::vector<std::string> peer_urls;
   const Json response = gateway_.post("cluster/member/list", Json::object());

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "catalog/etcd_gateway.h"
+#include "catalog/revision_offset.h"
 
 namespace pipesort::catalog {
 
@@ -69,6 +70,8 @@ class EtcdClient {
   // Returns quota-backend-bytes of the member that answered last.
   std::int64_t get_quota();
   std::int64_t get_revision();
+  // `key` is any key, and need not exist. Throws UnavailableError if the member that answers lags behind the cluster.
+  RevisionOffset measure_revision_offset(const std::string& key);
   // Returns the peer URLs of the members that have never started in this cluster.
   std::vector<std::string> list_unstarted_members();
   // Discards the history below `revision`, and returns when its space is free. Throws RefusedError if it has been

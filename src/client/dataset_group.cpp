@@ -111,8 +111,7 @@ std::unique_ptr<storage::PartitionReader> DatasetGroup::create_reader(
                                                   .first_record = first_record,
                                                   .record_count = record_count,
                                                   .memory_bytes = memory_bytes,
-                                                  .parity = sources.parity,
-                                                  .avoids_unreachable_holders = avoids_unreachable_holders_};
+                                                  .parity = sources.parity};
   return std::make_unique<storage::PartitionReader>(context_, options, partition, sources.addresses, stop);
 }
 
@@ -153,10 +152,7 @@ std::vector<std::vector<FoundRecords>> DatasetGroup::select_records(const Downlo
   std::vector<int> partition_counts;
   for (const std::unique_ptr<PinnedDataset>& dataset : datasets_)
     partition_counts.push_back(dataset->get_manifest().partitions_size());
-  avoids_unreachable_holders_ = true;
-  auto selections = client::select_records(header_, partition_counts, options, run_search, stop);
-  avoids_unreachable_holders_ = options.key_lines.has_value() || datasets_.size() > 1;
-  return selections;
+  return client::select_records(header_, partition_counts, options, run_search, stop);
 }
 
 void DatasetGroup::visit_leases(const std::function<void(const Lease&)>& visit) const {

@@ -56,8 +56,6 @@ class DatasetGroup {
   const storage::StorageContext& context_;
   Datasets datasets_;
   pb::DatasetHeader header_;
-  // Set while there is a reader for each key or each window of a merge. It changes only while no read runs.
-  bool avoids_unreachable_holders_ = false;
 };
 
 }  // namespace pipesort::client

@@ -13,7 +13,7 @@ namespace pipesort::client {
 namespace {
 
 constexpr std::size_t kMaxCachedReadCount = 16'384;
-// An index read that fails sooner, as on a broken connection, does not disable the rest of that index.
+// An index read that fails sooner, as on a broken connection, does not disable the indexes of that worker.
 constexpr std::chrono::seconds kMinTimeoutDuration{1};
 
 }  // namespace
@@ -135,14 +135,17 @@ void KeySearch::narrow_by_index(const pb::KeyIndex& index, Bounds& bounds, const
     const bool is_bad_replica = dynamic_cast<const storage::RemoteReplicaError*>(&error) != nullptr;
     if (is_bad_replica || Clock::now() - start_time < kMinTimeoutDuration) return;
     const MutexLock lock(mutex_);
-    unreadable_file_ids_.insert(index.file().id());
+    for (const pb::Replica& replica : index.file().replicas()) silent_workers_.insert(replica.worker());
   }
 }
 
 std::shared_future<std::string> KeySearch::fetch_index_bytes(const pb::DataFile& file, std::uint64_t offset,
                                                              std::size_t size, const std::stop_token& stop) {
   const MutexLock lock(mutex_);
-  if (unreadable_file_ids_.contains(file.id())) throw UnavailableError("an earlier read of the key index has failed");
+  const auto is_silent = [&](const pb::Replica& replica)
+                             REQUIRES(mutex_) { return silent_workers_.contains(replica.worker()); };
+  if (std::ranges::all_of(file.replicas(), is_silent))
+    throw UnavailableError("the key index is on no worker that answers");
   if (index_cache_.size() == kMaxCachedReadCount) index_cache_.clear();
   std::shared_future<std::string>& bytes = index_cache_[{file.id(), offset, size}];
   if (bytes.valid()) return bytes;

@@ -55,8 +55,8 @@ class KeySearch {
   Mutex mutex_;
   // By file ID, offset and size.
   std::map<std::array<std::uint64_t, 3>, std::shared_future<std::string>> index_cache_ GUARDED_BY(mutex_);
-  // No further part of these is fetched, because each attempt could wait for a silent worker.
-  std::set<std::uint64_t> unreadable_file_ids_ GUARDED_BY(mutex_);
+  // No further index is fetched from these, because each attempt could wait until failure_timeout.
+  std::set<std::string> silent_workers_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::client

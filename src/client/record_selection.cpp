@@ -145,21 +145,18 @@ std::vector<std::vector<FoundRecords>> select_records(const pb::DatasetHeader& h
   };
   // A key whose search has failed midway adds some of its ranges twice, which sort_and_remove_nested() undoes.
   std::vector<bool> is_searched(thread_count * distance);
-  std::uint64_t first_pending_position = 0;
+  std::uint64_t searched_count = 0;
   const auto search_pending_positions = [&](KeySearches& search) {
-    const std::uint64_t first_position = first_pending_position;
-    const auto search_offset = [&](std::size_t offset, const std::stop_token& thread_stop) {
-      const std::size_t position = first_position + offset;
+    const auto search_if_pending = [&](std::size_t position, const std::stop_token& thread_stop) {
       MutexLock lock(mutex);
       if (is_searched[position]) return;
       run_unlocked(lock, [&] { search_position(search, position, thread_stop); });
       is_searched[position] = true;
-      while (first_pending_position < is_searched.size() && is_searched[first_pending_position])
-        ++first_pending_position;
+      ++searched_count;
     };
-    run_in_parallel(is_searched.size() - first_position, thread_count, search_offset, stop);
+    run_in_parallel(is_searched.size(), thread_count, search_if_pending, stop);
   };
-  run_search(search_pending_positions, first_pending_position);
+  run_search(search_pending_positions, searched_count);
   std::vector<std::vector<FoundRecords>> selections = collector.take_selections();
   if (std::ranges::all_of(selections, std::ranges::empty))
     record::check_unmatched_file(kKeysOption, lines, header.key_size());

@@ -100,9 +100,16 @@ bool PeerClient::is_unreachable(const std::string& address) const {
   return peers_.contains(address) && peers_.at(address).is_unreachable;
 }
 
-bool PeerClient::is_in_backoff(const std::string& address) const {
-  const MutexLock lock(mutex_);
-  return peers_.contains(address) && Clock::now() < peers_.at(address).backoff_end_time;
+bool PeerClient::check_backoff(const std::string& address) {
+  MutexLock lock(mutex_);
+  const auto peer = peers_.find(address);
+  if (peer == peers_.end() || Clock::now() >= peer->second.backoff_end_time) return false;
+  if (peer->second.pending_call_count > 0) return true;
+  const Seconds failure_timeout = peer->second.failure_timeout;
+  lock.unlock();
+  start_call({.address = address, .method_id = kProbeMethodId}, failure_timeout, /*stop=*/{},
+             [](const std::exception_ptr&, const net::RpcResponse&) {});
+  return true;
 }
 
 void PeerClient::record_write_start(const std::string& address, std::uint32_t disk_index, std::size_t size) {

@@ -30,8 +30,9 @@ class PeerClient {
   bool is_unreachable(const std::string& address) const;
 
   // Like is_unreachable(), but expires after a multiple of the time for which the peer had not answered when a call
-  // failed. So it lasts long after a timeout, and only briefly after a reset or a refused connection.
-  bool is_in_backoff(const std::string& address) const;
+  // failed. So it lasts long after a timeout, and only briefly after a reset or a refused connection. If it returns
+  // true, a call is pending in the background, whose answer ends the backoff.
+  bool check_backoff(const std::string& address);
 
   // Track the writes to a peer's disk. `reply` is null if the write failed.
   void record_write_start(const std::string& address, std::uint32_t disk_index, std::size_t size);

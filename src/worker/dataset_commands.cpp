@@ -91,14 +91,15 @@ void DatasetCommands::finish_part(PendingCommand& command, bool has_succeeded) {
   --command.awaited_count;
   command.has_failed |= !has_succeeded;
   for (; !pending_commands_.empty() && pending_commands_.front()->awaited_count == 0; pending_commands_.pop_front()) {
-    if (pending_commands_.front()->has_failed) continue;
     const pb::DatasetCommand& applied = pending_commands_.front()->message;
     // A write that arrived before its disk refused the dataset has opened a file again.
     if (applied.action() != pb::DatasetCommand::publish && applied.action() != pb::DatasetCommand::discard) {
       peer_service_.abort_writes(applied.dataset_id());
     }
-    spdlog::info("dataset_command_applied action={} dataset_id={}", pb::DatasetCommand::Action_Name(applied.action()),
-                 format_id(applied.dataset_id()));
+    if (!pending_commands_.front()->has_failed) {
+      spdlog::info("dataset_command_applied action={} dataset_id={}", pb::DatasetCommand::Action_Name(applied.action()),
+                   format_id(applied.dataset_id()));
+    }
     on_settled_(applied.dataset_id());
   }
 }

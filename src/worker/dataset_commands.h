@@ -13,7 +13,7 @@ namespace pipesort::worker {
 class DatasetCommands {
  public:
   // `on_settled` gets the dataset ID of each command that all usable disks have applied, in the order of the commands.
-  // One that fails is not settled, so the coordinator repeats it after the next registration.
+  // That includes one that has failed, whose files the next registration lists again.
   // `on_inventory_outdated` is called when a disk has applied the last command of a previous catalog, unless the
   // latest registration already shows its effect.
   DatasetCommands(storage::FileStore& store, storage::PeerService& peer_service,

@@ -106,18 +106,20 @@ pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
     *heartbeat.add_changed_datasets() = std::move(dataset);
   for (const std::uint64_t id : peer_service_.list_unfinished_dataset_ids()) heartbeat.add_unfinished_dataset_ids(id);
   reclaim_transfer_memory();
-  start_attaching_disks();
+  start_checking_disks();
   return heartbeat;
 }
 
-// It runs on the thread of the disk's commands, so that none is applied between its scan and its return.
-void WorkerNode::start_attaching_disks() {
+// A check runs on the thread of the disk's commands, so that none is applied between a disk's scan and its return.
+void WorkerNode::start_checking_disks() {
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
-    if (is_attaching_[index] || !identities_.may_disk_return(index)) continue;
-    is_attaching_[index] = true;
-    commands_.post_to_disk(index, [this, index](const std::stop_token&) {
-      attach_disk(index);
-      is_attaching_[index] = false;
+    if (is_checking_[index]) continue;
+    const bool may_return = identities_.may_disk_return(index);
+    if (!may_return && !store_.get_directory(index).has_failure()) continue;
+    is_checking_[index] = true;
+    commands_.post_to_disk(index, [this, index, may_return](const std::stop_token&) {
+      may_return ? attach_disk(index) : store_.get_directory(index).recheck_failures();
+      is_checking_[index] = false;
     });
   }
 }

@@ -38,7 +38,7 @@ class WorkerNode final : private ControlHandler {
   WorkerContext create_context(Seconds failure_timeout);
   void report_settled_command(std::uint64_t dataset_id);
   void report_outdated_inventory();
-  void start_attaching_disks();
+  void start_checking_disks();
   void attach_disk(std::size_t disk_index);
   void fill_inventory(pb::Registration& registration);
   void reclaim_transfer_memory();
@@ -70,7 +70,7 @@ class WorkerNode final : private ControlHandler {
   bool has_new_hardware_ GUARDED_BY(mutex_) = false;
   bool is_inventory_outdated_ GUARDED_BY(mutex_) = false;
   // By disk index.
-  std::vector<std::atomic<bool>> is_attaching_ = std::vector<std::atomic<bool>>(disks_.get_disk_count());
+  std::vector<std::atomic<bool>> is_checking_ = std::vector<std::atomic<bool>>(disks_.get_disk_count());
   DatasetCommands commands_{store_, peer_service_, std::bind_front(&WorkerNode::report_settled_command, this),
                             std::bind_front(&WorkerNode::report_outdated_inventory, this)};
   TaskTable tasks_;

@@ -24,6 +24,7 @@ std::string serialize_frames(const std::vector<Frame>& frames) {
         .header_size = static_cast<std::uint32_t>(header.size()),
         .payload_size = static_cast<std::uint32_t>(payload.size()),
         .payload_checksum = net::extend_checksum(net::kInitialChecksum, std::as_bytes(std::span(payload)))};
+    prefix.inverted_header_size = ~prefix.header_size;
     prefix.header_checksum = net::compute_header_checksum(prefix, header);
     stream.append(reinterpret_cast<const char*>(&prefix), sizeof prefix).append(header).append(payload);
   }

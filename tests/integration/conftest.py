@@ -8,6 +8,7 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
+from harness import attempts  # noqa: E402
 from harness.cluster import Cluster, copy_logs, use_memory_directory  # noqa: E402
 from harness.program import BINARY  # noqa: E402
 
@@ -24,6 +25,10 @@ def scan_directory_if_present(path):
 
 # In Python 3.11, Path.glob() raises FileNotFoundError if a worker deletes a directory that the search has listed.
 Path._scandir = scan_directory_if_present
+
+
+def pytest_configure(config):
+    config.pluginmanager.register(attempts)
 
 
 @contextmanager

@@ -22,7 +22,7 @@ Command add_node_operation(Context& context, Command nodes, const std::string& n
 
 // The state of an unknown worker is `down`.
 pb::NodeStatus get_node_status(Context& context, const std::string& worker) {
-  const pb::NodeList list = context.get_api().list_nodes();
+  const pb::NodeList list = context.get_api().list_nodes(context.get_stop_token());
   const auto node = std::ranges::find(list.nodes(), worker, &pb::NodeStatus::name);
   if (node != list.nodes().end()) return *node;
   pb::NodeStatus status;
@@ -91,15 +91,11 @@ std::optional<pb::JobStatus> repair_remaining_datasets(Context& context, const p
   return failed_repair;
 }
 
-void retire_node(Context& context, const std::string& worker) {
+void wait_until_retired(Context& context, const std::string& worker) {
   constexpr Seconds kPollInterval{0.25};
-  context.get_api().drain_node(worker);
   std::optional<int> repaired_job_count;
   std::optional<pb::JobStatus> failed_repair;
-  for (std::string reported_message;; sleep_for(kPollInterval, {})) {
-    // Until follow_job() has installed the handler, a signal ends the process.
-    if (repaired_job_count && context.get_stop_token().stop_requested())
-      throw UnavailableError("interrupted; worker {} keeps draining until `nodes undrain`", worker);
+  for (std::string reported_message;; sleep_for(kPollInterval, context.get_stop_token())) {
     const pb::NodeStatus node = get_node_status(context, worker);
     // Each job that has ended since the latest repair may have published files on the worker.
     if (!node.remaining_datasets().empty() && repaired_job_count != node.remaining_jobs_size()) {
@@ -109,11 +105,7 @@ void retire_node(Context& context, const std::string& worker) {
     }
     if (failed_repair && !node.dependent_datasets().empty()) report_job(context, *failed_repair);
     check_draining_node(worker, node);
-    // The deletion of a dataset with an unreadable directory never ends.
-    const bool is_deleting = node.is_deleting() && std::ranges::all_of(node.disks(), [](const pb::DiskStatus& disk) {
-                               return disk.scan_failure().empty();
-                             });
-    if (node.state() == pb::NodeStatus::drained && !is_deleting) return refuse_unwritable_disks(node);
+    if (node.state() == pb::NodeStatus::drained && !node.is_deleting()) return refuse_unwritable_disks(node);
     std::string message;
     if (!node.remaining_jobs().empty()) {
       message = fmt::format("waiting for the jobs [{}], which may have written to the worker\n",
@@ -123,6 +115,15 @@ void retire_node(Context& context, const std::string& worker) {
                             fmt::join(node.remaining_datasets(), ", "));
     }
     if (std::exchange(reported_message, message) != message && !context.is_quiet()) std::cerr << message;
+  }
+}
+
+void retire_node(Context& context, const std::string& worker) {
+  context.get_api().drain_node(worker);
+  try {
+    wait_until_retired(context, worker);
+  } catch (const CancelledError&) {
+    throw UnavailableError("interrupted; worker {} keeps draining until `nodes undrain`", worker);
   }
 }
 

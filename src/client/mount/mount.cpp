@@ -5,14 +5,13 @@
 #include <sys/eventfd.h>
 
 #include <array>
-#include <asio/post.hpp>
-#include <asio/thread_pool.hpp>
 
 #include "client/mount/credentials_watcher.h"
 #include "client/mount/dataset_tree.h"
 #include "client/mount/mount_point.h"
 #include "client/mount/pending_requests.h"
 #include "util/concurrency/thread_group.h"
+#include "util/concurrency/thread_pool.h"
 #include "util/concurrency/wait.h"
 #include "util/file_descriptor.h"
 #include "util/logging.h"
@@ -22,9 +21,11 @@ namespace {
 
 static_assert(kRootInode == FUSE_ROOT_ID);
 
-// The most reads, and the most other requests, that are served at once.
-constexpr int kReadThreadCount = 24;
-constexpr int kMetadataThreadCount = 8;
+// The most reads, and the most other requests, that are served at once. Those that wait for a hung disk or for a
+// leader hold their threads, which start on demand.
+constexpr int kReadThreadCount = 256;
+constexpr int kMetadataThreadCount = 256;
+constexpr Seconds kThreadIdleTimeout{10};
 // With its default of 9 pending reads, the kernel drops read-ahead, and later requests those pages out of order.
 constexpr unsigned kMaxBackgroundReadCount = 256;
 constexpr Seconds kTickInterval{0.5};
@@ -39,10 +40,10 @@ struct MountState {
   const MountOptions& options;
   std::stop_token stop;
   PendingRequests requests = {};
-  // Whatever may block runs on these, in the order of arrival. A ThreadPool would start a thread for each request.
+  // Whatever may block runs on these, in the order of arrival.
   // Reads have their own, because the other requests wait for a leader.
-  asio::thread_pool read_threads{kReadThreadCount};
-  asio::thread_pool metadata_threads{kMetadataThreadCount};
+  ThreadPool read_threads{kReadThreadCount, kThreadIdleTimeout};
+  ThreadPool metadata_threads{kMetadataThreadCount, kThreadIdleTimeout};
 };
 
 struct stat make_attributes(const MountOptions& options, const TreeEntry& entry) {
@@ -96,8 +97,10 @@ void serve_call(const Call& call, Handler handler) {
 
 // Like serve_call(), on one of `threads`.
 template <typename Handler>
-void post_call(const Call& call, asio::thread_pool MountState::*threads, Handler handler) {
-  asio::post(call.state.*threads, [=] { serve_call(call, handler); });
+void post_call(const Call& call, ThreadPool MountState::*threads, Handler handler) {
+  serve_call(call, [&](const Call&) {
+    (call.state.*threads).post([=](const std::stop_token&) { serve_call(call, handler); });
+  });
 }
 
 // Returns the number of a user who has no name.
@@ -206,8 +209,8 @@ class Session {
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session() {
-    state_.read_threads.join();
-    state_.metadata_threads.join();
+    state_.read_threads.shut_down();
+    state_.metadata_threads.shut_down();
     fuse_session_unmount(session_.get());
   }
 

@@ -20,6 +20,19 @@ constexpr const char* kOutdatedReason =
 CatalogLineage::CatalogLineage(TermState& term, const Membership& membership, const catalog::CatalogEntries& entries)
     : term_(term), membership_(membership), record_(read_lineage_record(entries)) {}
 
+void CatalogLineage::stage_revision_offset(catalog::RevisionOffset offset) {
+  if (is_outdated()) return;
+  if (record_.has_max_revision_offset() && offset.lower_bound > record_.max_revision_offset()) {
+    record_.set_min_outdated_revision(term_.leader_revision);
+    term_.record_event(
+        "", "catalog_outdated",
+        fmt::format("etcd has been restored from a snapshot: its revision minus its Raft index has risen from {} to {}",
+                    record_.max_revision_offset(), offset.lower_bound));
+  }
+  record_.set_max_revision_offset(offset.upper_bound);
+  term_.catalog.put(kLineageKey, record_);
+}
+
 std::optional<std::string> CatalogLineage::find_refusal(const pb::Registration& registration) {
   const std::string& name = registration.worker();
   Refusal refusal{.seconds = term_.get_seconds()};
@@ -44,8 +57,7 @@ std::optional<std::string> CatalogLineage::find_refusal(const pb::Registration& 
   } else if (!is_outdated()) {
     reason = fmt::format(
         "worker {} has left the catalog at catalog_prefix={} for one that replaces it: correct the prefix, or back "
-        "this "
-        "catalog up, restore it under a new prefix, and run 'pipesort catalog adopt'",
+        "this catalog up, restore it under a new prefix, and run 'pipesort catalog adopt'",
         name, term_.options.catalog_prefix);
   }
   refusal.worker.set_name(name);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "catalog/revision_offset.h"
 #include "coordinator/core/membership.h"
 #include "proto/lineage.pb.h"
 
@@ -16,10 +17,14 @@ namespace pipesort::coordinator {
 // etcd, or that a restore has replaced, gets no workers.
 //
 // A worker also stores its catalog's version. A higher one than etcd has shows that etcd has lost commits, as by the
-// restore of a snapshot. The catalog is then *outdated* for good: it accepts no worker, and can only be backed up.
+// rollback of its volume. So does a rise of etcd's RevisionOffset. The catalog is then *outdated* for good: it accepts
+// no worker, and can only be backed up.
 class CatalogLineage {
  public:
   CatalogLineage(TermState& term, const Membership& membership, const catalog::CatalogEntries& entries);
+
+  // Call it at the start of the term. Marks the catalog as outdated if `offset` has risen since the previous term.
+  void stage_revision_offset(catalog::RevisionOffset offset);
 
   // Returns why the worker may not join. Throws LeadershipLost if it shows that the catalog is outdated.
   std::optional<std::string> find_refusal(const pb::Registration& registration);

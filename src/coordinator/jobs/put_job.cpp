@@ -205,9 +205,7 @@ class PutJob final : public Job {
       partition.mutable_tally()->set_record_count(file.record_count());
     }
     if (!request_.parity()) return start_pre_commit(std::move(uploaded_));
-    context_.reserve_space({});
-    space_deadline_seconds_ = context_.get_seconds() + context_.get_options().lease_ttl_seconds;
-    start_encoding_if_ready();
+    release_upload_reservation();
   }
 
   void fill_status(pb::JobStatus& status) const override {
@@ -288,6 +286,19 @@ class PutJob final : public Job {
         make_placement(context_.get_workers(), unneeded_workers_).get_domain_count(), header_.parity_count() + 1));
     const auto stored_bytes = static_cast<double>(storage::sum_stored_sizes(uploaded_));
     return !has_room(static_cast<std::uint64_t>(kParitySpaceMargin * parity_fraction * stored_bytes));
+  }
+
+  // The workers' available bytes must include the files first. The report of an empty task brings them.
+  void release_upload_reservation() {
+    TaskSpecs specs;
+    for (const auto& [name, worker] : context_.get_workers()) {
+      if (worker.is_live && upload_space_.contains(name)) get_or_add_spec(specs, name, header_).mutable_confirm();
+    }
+    confirmations_.run(std::move(specs), [this](const TaskOutcomes& /*outcomes*/) {
+      context_.reserve_space({});
+      space_deadline_seconds_ = context_.get_seconds() + context_.get_options().lease_ttl_seconds;
+      start_encoding_if_ready();
+    });
   }
 
   void start_encoding_if_ready() {

@@ -139,8 +139,10 @@ struct Coordinator::State {
 };
 
 Coordinator::Coordinator(catalog::CatalogStore& store, CoordinatorEnvironment& environment,
-                         std::int64_t leader_revision, const CoordinatorOptions& options)
+                         std::int64_t leader_revision, const CoordinatorOptions& options,
+                         catalog::RevisionOffset revision_offset)
     : state_(std::make_unique<State>(store, environment, leader_revision, options, store.load())) {
+  state_->cluster.lineage.stage_revision_offset(revision_offset);
   state_->term.catalog.commit();
   state_->end_input();
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/catalog_store.h"
+#include "catalog/revision_offset.h"
 #include "coordinator/core/lease_info.h"
 #include "coordinator/store/environment.h"
 #include "net/security/client_identity.h"
@@ -33,7 +34,7 @@ class Coordinator {
   // Loads the catalog and resumes its unfinished jobs. `leader_revision` is the creation revision of the leader key.
   // Throws CorruptionError if the catalog has an unknown format.
   Coordinator(catalog::CatalogStore& store, CoordinatorEnvironment& environment, std::int64_t leader_revision,
-              const CoordinatorOptions& options = {});
+              const CoordinatorOptions& options = {}, catalog::RevisionOffset revision_offset = {});
   ~Coordinator();
 
   // The first message of a connection must be a registration. A protocol violation closes the connection.

@@ -129,7 +129,7 @@ void run_leader_term(const CoordinatorConfig& config, const catalog::Leadership&
   ProcessEnvironment environment(connections, state, metrics);
   std::optional<Coordinator> coordinator;
   try {
-    coordinator.emplace(store, environment, revision, config.options);
+    coordinator.emplace(store, environment, revision, config.options, etcd_store.measure_revision_offset());
   } catch (const catalog::LeadershipLost& error) {
     spdlog::warn("catalog_load_failed error={}", quote_log_value(error.what()));
     return;

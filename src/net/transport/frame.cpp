@@ -31,6 +31,7 @@ void IoVector::append(Bytes bytes) {
 OutgoingFrame::OutgoingFrame(std::shared_ptr<const std::string> header, Payload payload)
     : header_(std::move(header)), payload_(std::move(payload)) {
   prefix_.header_size = header_->size();
+  prefix_.inverted_header_size = ~prefix_.header_size;
   for (const std::shared_ptr<const Buffer>& buffer : payload_) prefix_.payload_size += buffer->size();
 }
 

@@ -19,6 +19,8 @@ struct FramePrefix {
   std::uint32_t payload_checksum = 0;
   // Covers the three fields above and the header.
   std::uint32_t header_checksum = 0;
+  // ~header_size. After a corrupted size, the receiver would wait for a header whose checksum it could then check.
+  std::uint32_t inverted_header_size = 0;
 };
 
 // What detects a changed payload. With kTls, payload_checksum is zero.

@@ -56,6 +56,9 @@ void FrameReader::start_header(const FrameLimits& limits) {
     throw CorruptionError("frame with header_size={} payload_size={} exceeds max_header_size={} max_payload_size={}",
                           prefix_.header_size, prefix_.payload_size, limits.max_header_size, limits.max_payload_size);
   }
+  if (prefix_.inverted_header_size != ~prefix_.header_size) {
+    throw CorruptionError("frame with header_size={} does not match the checksum of that size", prefix_.header_size);
+  }
   header_.resize(prefix_.header_size);
   start_stage(Stage::kHeader, std::as_writable_bytes(std::span(header_)), header_.size());
 }

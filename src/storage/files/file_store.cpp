@@ -181,7 +181,8 @@ void FileStore::apply_command(const pb::DatasetCommand& command, Clock::time_poi
       }
     } catch (const io::DiskFailedError&) {
       // The disk has failed or become read-only, which its status reports.
-    } catch (const IoError&) {
+    } catch (const IoError& error) {
+      if (deletes || command.action() == pb::DatasetCommand::discard) directory->record_failure(dataset_id, error);
       if (!first_error) first_error = std::current_exception();
     }
   }

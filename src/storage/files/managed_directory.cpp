@@ -133,23 +133,51 @@ ManagedDirectory::ManagedDirectory(io::Disk& disk) : disk_(disk) {
 
 void ManagedDirectory::scan() {
   const MutexLock directory_lock(directory_mutex_);
-  auto [datasets, damaged_files, failure] = disk_.run_setup_call(std::bind_front(scan_disk, disk_.get_directory()));
-  disk_.set_scan_failure(std::move(failure));
+  auto [datasets, damaged_files, failures] = disk_.run_setup_call(std::bind_front(scan_disk, disk_.get_directory()));
   const MutexLock lock(mutex_);
+  failures_ = std::move(failures);
+  report_failure();
   datasets_ = std::move(datasets);
   damage_log_.replace_files(std::move(damaged_files));
 }
+
+void ManagedDirectory::record_failure(std::uint64_t dataset_id, const Error& error) {
+  const MutexLock lock(mutex_);
+  failures_[dataset_id] = replace_invalid_utf8(error.what());
+  report_failure();
+}
+
+bool ManagedDirectory::has_failure() const {
+  const MutexLock lock(mutex_);
+  return !failures_.empty();
+}
+
+void ManagedDirectory::recheck_failures() {
+  MutexLock lock(mutex_);
+  for (const auto& entry : std::map(failures_)) {
+    const fs::path directory = get_directory(entry.first);
+    const bool is_missing = run_unlocked(lock, [&] {
+      struct stat status {};
+      return io::get_file_system().stat(directory, status) != 0 && errno == ENOENT;
+    });
+    if (is_missing) failures_.erase(entry.first);
+  }
+  report_failure();
+}
+
+void ManagedDirectory::report_failure() { disk_.set_scan_failure(failures_.empty() ? "" : failures_.begin()->second); }
 
 ManagedDirectory::ScanResult ManagedDirectory::scan_disk(const fs::path& disk_directory) {
   const fs::path root = get_dataset_directory(disk_directory, 0).parent_path();
   io::make_directory(root, S_IRWXU);
   ScanResult result;
   visit_entries(root, [&](const fs::path& path) {
+    const std::optional<std::uint64_t> dataset_id = parse_id(path.filename());
+    if (!dataset_id) return;
     try {
-      if (const auto dataset_id = parse_id(path.filename()))
-        result.datasets[*dataset_id] = scan_dataset(disk_directory, *dataset_id, result.damaged_files);
+      result.datasets[*dataset_id] = scan_dataset(disk_directory, *dataset_id, result.damaged_files);
     } catch (const IoError& error) {
-      result.failure = replace_invalid_utf8(error.what());
+      result.failures[*dataset_id] = replace_invalid_utf8(error.what());
       spdlog::error("dataset_directory_unreadable error={}", quote_log_value(error.what()));
     }
   });

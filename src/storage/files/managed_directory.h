@@ -32,6 +32,12 @@ class ManagedDirectory {
   // dataset whose directory cannot be read. The disk must not be in use. Blocks. Throws IoError.
   void scan();
 
+  // DiskStatus.scan_failure shows an error of scan() or of a deletion for as long as the dataset's directory exists.
+  void record_failure(std::uint64_t dataset_id, const Error& error);
+  bool has_failure() const;
+  // Forgets the failures of the directories that no longer exist. Blocks. Ignores errors.
+  void recheck_failures();
+
   io::Disk& get_disk() const { return disk_; }
   // Threads for calls of commit_file().
   ThreadPool& get_commit_threads() { return commit_threads_; }
@@ -96,12 +102,12 @@ class ManagedDirectory {
   struct ScanResult {
     std::map<std::uint64_t, Dataset> datasets;
     std::map<std::uint64_t, pb::DamagedFile> damaged_files;
-    // The error of the last unreadable dataset directory.
-    std::string failure;
+    std::map<std::uint64_t, std::string> failures;
   };
 
   // Requires a known dataset.
   pb::StoredDataset describe_dataset(std::uint64_t dataset_id) const REQUIRES(mutex_);
+  void report_failure() REQUIRES(mutex_);
   static ScanResult scan_disk(const std::filesystem::path& disk_directory);
   static Dataset scan_dataset(const std::filesystem::path& disk_directory, std::uint64_t dataset_id,
                               std::map<std::uint64_t, pb::DamagedFile>& damaged_files);
@@ -130,6 +136,8 @@ class ManagedDirectory {
   std::multiset<std::uint64_t> syncing_file_ids_ GUARDED_BY(directory_mutex_);
   std::set<std::uint64_t> deleted_dataset_ids_ GUARDED_BY(mutex_);
   std::set<std::uint64_t> changed_dataset_ids_ GUARDED_BY(mutex_);
+  // Error messages by dataset ID.
+  std::map<std::uint64_t, std::string> failures_ GUARDED_BY(mutex_);
   // By file ID: the decision_time of its latest pending discard.
   std::map<std::uint64_t, Clock::time_point> discard_times_ GUARDED_BY(mutex_);
   DamageLog damage_log_;

@@ -104,7 +104,7 @@ struct ExtentReader::State {
       std::stable_partition(file.sources.begin(), file.sources.end(), [&](const Source& source) {
         // A worker stays unreachable until a call succeeds, and rebuilding costs too much to go on without trying one.
         if (file.protected_file != nullptr && !failed_addresses.contains(source.address) &&
-            !(avoids_unreachable_holders && context.peers->is_in_backoff(source.address))) {
+            !context.peers->check_backoff(source.address)) {
           return true;
         }
         return source.address.empty() || !context.peers->is_unreachable(source.address);
@@ -176,7 +176,6 @@ struct ExtentReader::State {
 
   StorageContext context;
   std::shared_ptr<ParitySources> parity;
-  bool avoids_unreachable_holders = false;
   std::set<std::string> failed_addresses;
   std::vector<FileSources> files;
   std::size_t element_size = 1;
@@ -206,7 +205,6 @@ ExtentReader::ExtentReader(const StorageContext& context, const PartitionReader:
     : state_(std::make_unique<State>()) {
   state_->context = context;
   state_->parity = options.parity;
-  state_->avoids_unreachable_holders = options.avoids_unreachable_holders;
   for (const pb::DataFile& file : partition.files()) state_->add_file(file, options, addresses);
   const bool is_degraded = std::ranges::any_of(state_->files, [](const State::FileSources& file) {
     return file.protected_file != nullptr && file.sources.size() == 1;

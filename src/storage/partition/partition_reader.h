@@ -31,9 +31,6 @@ class PartitionReader {
     std::shared_ptr<ParitySources> parity;
     // If false, only files without a local replica are rebuilt, and `parity` may lack groups of the others.
     bool can_fail_over_to_parity = true;
-    // If true, a file is rebuilt without first trying a holder that is in backoff; see PeerClient. Many short readers
-    // would otherwise each wait for it until failure_timeout.
-    bool avoids_unreachable_holders = false;
   };
 
   // Replicas on workers that are neither local nor in `addresses` are skipped, so an empty map means local reads only.

@@ -1,10 +1,10 @@
-"""A snapshot of etcd is safe through a backup. A leader that starts directly on one stops when a worker reveals it."""
+"""A snapshot of etcd is safe through a backup. A leader that starts directly on one stops when it notices that."""
 
 import json
 
 import pytest
 from harness.api import Api
-from harness.backups import copy_etcd_directory, restart_under_prefix, run_catalog_command
+from harness.backups import copy_etcd_directory, restart_under_prefix, restore_etcdctl_snapshot, run_catalog_command
 from harness.busy_queue import end_blocking_job, start_blocking_job
 from harness.clients import NamedClient, get_listing_status
 from harness.exports import list_export_directories, read_latest_export
@@ -31,12 +31,12 @@ def get_stored_version(cluster, index):
     return int(json.loads((cluster.list_disks(index)[0] / "leader.json").read_text()).get("catalog_version", 0))
 
 
-def take_snapshot_before_revocation(start_cluster, path):
+def take_snapshot_before_revocation(start_cluster, path, take_snapshot=copy_etcd_directory):
     """Returns the cluster and the revoked writer. Worker 1 has missed the revocation."""
     cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
     cluster.put_bytes("data", RECORDS)
     client = NamedClient(cluster, "writer", "former")
-    copy_etcd_directory(cluster, path)
+    take_snapshot(cluster, path)
     cluster.kill_workers_and_wait(1)
     version = get_stored_version(cluster, 0)
     cluster.run("credentials", "token", "revoke", "--name", "former")
@@ -63,6 +63,21 @@ def test_leader_on_a_snapshot_serves_no_revoked_token_and_stops_for_good(start_c
     restore_outdated_catalog(cluster)
     client.run("ls", expected_exit_code=EXIT_REFUSED)
     assert cluster.get_bytes("data") == RECORDS
+
+
+def test_leader_notices_etcdctl_snapshot_restore_without_a_worker(start_cluster, tmp_path):
+    cluster, client = take_snapshot_before_revocation(start_cluster, tmp_path / "etcd", restore_etcdctl_snapshot)
+    for index in range(2):
+        restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+        cluster.start_process("worker", 1)
+        wait_for_refusal(cluster, "etcd has lost changes")
+        for method, path in (("GET", "/v1/datasets"), ("DELETE", "/v1/datasets/data")):
+            assert Api(cluster).request(method, path, token=client.token).status == (401 if index else 503)
+        # The backup opens in the restored etcd, and a later snapshot of that is noticed too.
+        restore_outdated_catalog(cluster, f"/restored-{index}/")
+        client.run("ls", expected_exit_code=EXIT_REFUSED)
+        assert cluster.get_bytes("data") == RECORDS
+        restore_etcdctl_snapshot(cluster, tmp_path / "etcd")
 
 
 @parametrize_runbook("it equals a failover during the outage of the other worker")

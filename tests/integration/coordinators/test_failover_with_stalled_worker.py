@@ -42,7 +42,7 @@ def stall_worker_repeatedly(cluster, worker_index):
 
 
 # On an overloaded machine, the other workers stay with the paused leader just as long.
-@pytest.mark.xfail(strict=False, raises=PutRefusedError, reason="a new leader awaits it for one failure_timeout")
+@pytest.mark.xfail(strict=True, raises=PutRefusedError, reason="a new leader awaits it for one failure_timeout")
 def test_stalling_worker_is_awaited_after_a_failover_from_a_paused_leader(start_cluster):
     cluster = start_cluster(nodes=3, disks=1, threads=1, coordinators=2, failure_timeout="3s")
     old_index = wait_for_leader(cluster)

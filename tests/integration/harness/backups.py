@@ -1,7 +1,9 @@
 """Backups of the catalog, and copies of etcd."""
 
 import shutil
+import subprocess
 
+import yaml
 from harness.api import configure_coordinator, get_coordinator_config, wait_for_leader
 from harness.program import run_pipesort
 
@@ -36,6 +38,19 @@ def copy_etcd_directory(cluster, path):
     cluster.pause("etcd", 0)
     shutil.copytree(cluster.directory / "etcd-0" / "data", path, ignore=shutil.ignore_patterns("*.tmp"))
     cluster.resume("etcd", 0)
+
+
+def restore_etcdctl_snapshot(cluster, path):
+    """Writes the data directory that `etcdctl snapshot restore` makes of a current snapshot to `path`."""
+    directory = cluster.directory / "etcd-0"
+    config = yaml.safe_load((directory / "etcd.yaml").read_text())
+    security = config["client-transport-security"]
+    snapshot_path = path.with_suffix(".db")
+    save_options = ["--endpoints", config["advertise-client-urls"], "--cert", security["cert-file"],
+                    "--key", security["key-file"], "--cacert", security["trusted-ca-file"]]
+    restore_options = [f"--{key}={config[key]}" for key in ("name", "initial-cluster", "initial-advertise-peer-urls")]
+    for arguments in (["save", *save_options], ["restore", "--data-dir", path, *restore_options]):
+        subprocess.run(["etcdctl", "snapshot", *arguments, snapshot_path], cwd=directory, check=True)
 
 
 def restart_from_etcd_copy(cluster, path):

@@ -268,11 +268,6 @@ def test_parity_is_encoded_without_a_worker_that_is_cut_off_from_its_peers(start
         assert_same_records(cluster.get_bytes("input"), expected_records)
 
 
-class ParitySpaceError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=ParitySpaceError, reason="its admission reserves no space for the parity")
 def test_generate_waits_for_the_reserved_space_of_its_parity(start_cluster):
     """Each worker has 100 MB, of which a put reserves 70 MB. The records take 20 MB, and their parity twice as much."""
     with use_small_disks(start_cluster(nodes=3, disks=1, memory="64MiB")) as cluster:
@@ -284,8 +279,5 @@ def test_generate_waits_for_the_reserved_space_of_its_parity(start_cluster):
         wait_until(lambda: (status := cluster.run_json("status", "load", expected_exit_code=None))["state"] == "failed"
                    or (status["state"] == "queued" and status.get("counters")), "the job waits or has failed")
         cluster.run("cancel", "other")
-        result = cluster.run("wait", "load", expected_exit_code=None)
-        if result.exit_code == EXIT_REFUSED and "not enough disk space" in result.stderr:
-            raise ParitySpaceError(result.stderr)
-        assert result.exit_code == 0, result.stderr
+        cluster.run("wait", "load")
         assert cluster.list_datasets()["data"]["tolerated_loss_count"] == 2

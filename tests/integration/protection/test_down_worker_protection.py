@@ -80,7 +80,7 @@ def cancel_repair_after_its_rebuild(cluster):
     cluster.run("cancel", "repair", expected_exit_code=None)
 
 
-@pytest.mark.xfail(strict=False, reason="files from unverified parity are unreadable until a repair has checked them")
+@pytest.mark.xfail(strict=True, reason="files from unverified parity are unreadable until a repair has checked them")
 def test_cancelled_repair_leaves_the_dataset_available(damaged_cluster):
     cancel_repair_after_its_rebuild(damaged_cluster)
     assert get_condition(damaged_cluster, "sorted")[0] != "unavailable"

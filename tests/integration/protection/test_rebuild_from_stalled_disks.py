@@ -26,7 +26,7 @@ def test_sort_outlasts_two_stalled_disks_beside_a_lost_worker(start_cluster):
     cluster.run("verify", "output", "--input", "input")
 
 
-@pytest.mark.xfail(strict=False, reason="a rebuild never replaces a suspect column")
+@pytest.mark.xfail(strict=True, reason="a rebuild never replaces a suspect column")
 @pytest.mark.parametrize("recovered_index", [2, 3])
 def test_rebuild_continues_with_either_of_two_hung_disks_that_recovers(start_cluster, recovered_index):
     cluster = start_cluster(nodes=6, disks=2, memory="64MiB", failure_timeout="3s", disk_bandwidth="20MB/s")

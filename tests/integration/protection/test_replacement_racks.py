@@ -267,7 +267,7 @@ def test_dataset_written_during_an_outage_in_a_large_rack_stays_protected(start_
     assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS))
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="above 75%, an outage starts no rack protection")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="above 75%, an outage starts no rack protection")
 def test_dataset_written_during_an_outage_in_a_rack_of_over_75_percent_stays_protected(start_cluster):
     """A plan that uses only one worker of the large rack passes."""
     cluster = start_with_locations(start_cluster, "aaaab")
@@ -279,7 +279,7 @@ def test_dataset_written_during_an_outage_in_a_rack_of_over_75_percent_stays_pro
     assert survives_rack_loss(cluster), "the replacement has lost the protection"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a repair prefers two losses to the loss of a rack")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repair prefers two losses to the loss of a rack")
 def test_repair_keeps_the_rack_protection_of_parity_that_was_written_during_an_outage(start_cluster):
     """The automatic repair can start between the returns of the two workers."""
     cluster = start_with_locations(start_cluster, "aaab")
@@ -430,7 +430,7 @@ def test_load_is_admitted_only_with_room_for_narrow_groups(small_cluster, comman
 
 
 @pytest.mark.parametrize("command", ["import", pytest.param("put", marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="a put with second replicas reserves no parity"))])
+    strict=True, raises=AssertionError, reason="a put with second replicas reserves no parity"))])
 def test_load_is_refused_early_if_one_rack_lacks_room_for_its_parity(start_cluster, command):
     """Each worker gets 20 MB of records, and at least as much parity."""
     with use_small_disks(start_with_locations(start_cluster, "aaabbb")) as cluster:
@@ -461,7 +461,7 @@ def test_replacement_waits_for_the_space_of_a_rack_beside_a_full_disk(start_clus
         cluster.run("wait", "replacement")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the parity of unequal racks exceeds its estimate")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parity of unequal racks exceeds its estimate")
 def test_load_on_unequal_racks_is_refused_or_succeeds(start_cluster):
     """Each worker gets 20 MB of records, and one of them 40 MB of parity."""
     with use_small_disks(start_with_locations(start_cluster, "aaabb")) as cluster:

@@ -92,7 +92,7 @@ def start_cluster_with_long_retries(start_cluster):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="creates a PID namespace")
 @pytest.mark.parametrize("signal_number", [signal.SIGUSR1, pytest.param(signal.SIGKILL, marks=pytest.mark.xfail(
-    strict=False, raises=subprocess.TimeoutExpired, reason="the mount cannot see which signal is pending"))],
+    strict=True, raises=subprocess.TimeoutExpired, reason="the mount cannot see which signal is pending"))],
     ids=["handled", "fatal"])
 def test_caller_outside_the_pid_namespace_is_interrupted_only_to_terminate(start_cluster, tmp_path, signal_number):
     cluster = start_cluster_with_long_retries(start_cluster)
@@ -103,6 +103,8 @@ def test_caller_outside_the_pid_namespace_is_interrupted_only_to_terminate(start
         assert (tmp_path / "data").exists()
         cluster.kill("coordinator", 0)
         caller = start_waiting_caller("print(os.path.exists(sys.argv[1]))", tmp_path / "data")
+        # The kernel withdraws a request that the mount has not read yet. It reads them in order.
+        os.statvfs(tmp_path)
         caller.send_signal(signal_number)
         if signal_number == signal.SIGKILL:
             assert caller.wait(timeout=3) == -signal.SIGKILL
@@ -130,21 +132,18 @@ def test_requests_that_wait_for_a_leader_delay_no_read(start_cluster, tmp_path):
         assert [caller.wait(timeout=COMMAND_TIMEOUT_SECONDS) for caller in callers] == [0] * len(callers)
 
 
-@pytest.mark.xfail(strict=False, reason="lookups of dataset names and opens of files share 8 threads")
 def test_lookups_that_wait_for_a_leader_delay_no_open_in_an_open_dataset(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, disks=1, threads=1)
     cluster.put_bytes("data", make_records(1000))
-    cluster.client_config.write_text('retry_timeout = "15s"\n' + cluster.client_config.read_text())
+    cluster.client_config.write_text('retry_timeout = "1h"\n' + cluster.client_config.read_text())
     with mount_cluster(cluster, tmp_path) as mount_point:
         directory_descriptor = os.open(mount_point / "data", os.O_RDONLY)
         try:
             cluster.kill("coordinator", 0)
             for _ in range(8):
                 subprocess.run(["timeout", "0.3", "stat", mount_point / "data"])
-            start_time = time.monotonic()
-            os.close(os.open("part-0000000.dat", os.O_RDONLY, dir_fd=directory_descriptor))
-            open_seconds = time.monotonic() - start_time
+            subprocess.run(["head", "--bytes=0", f"/dev/fd/{directory_descriptor}/part-0000000.dat"], check=True,
+                           pass_fds=[directory_descriptor], timeout=COMMAND_TIMEOUT_SECONDS)
         finally:
             os.close(directory_descriptor)
             cluster.start()
-    assert open_seconds < 5

@@ -168,10 +168,8 @@ def test_open_file_of_a_replaced_dataset_outlasts_a_catalog_restore(start_cluste
         assert_same_records(read_uncached(files), RECORDS)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="each reader tries the holder before it rebuilds")
 def test_mount_waits_only_once_for_an_unreachable_holder(start_cluster, tmp_path):
-    failure_timeout_seconds = 3
-    cluster = start_cluster(nodes=4, disks=1, failure_timeout=f"{failure_timeout_seconds}s")
+    cluster = start_cluster(nodes=4, disks=1)
     cluster.put_bytes("input", RECORDS)
     cluster.run("sort", "input", "data", "--parity")
     holder_index = get_node_index(list_locations(cluster)[0][0])
@@ -185,5 +183,5 @@ def test_mount_waits_only_once_for_an_unreachable_holder(start_cluster, tmp_path
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
                     assert file.read(100) in RECORDS
                 elapsed_seconds = time.monotonic() - start_seconds
-    if elapsed_seconds > failure_timeout_seconds / 2:
-        raise TimeoutError(f"the second read took elapsed_seconds={elapsed_seconds}")
+    # A second wait would take the client's failure_timeout of 10 s.
+    assert elapsed_seconds < 8

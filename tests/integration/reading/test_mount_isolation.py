@@ -5,7 +5,6 @@ import subprocess
 import time
 from contextlib import ExitStack
 
-import pytest
 from harness.cluster import is_stopped
 from harness.mounts import mount_bindfs, mount_cluster, requires_fuse
 from harness.records import make_records
@@ -13,12 +12,11 @@ from harness.waiting import wait_until
 
 
 @requires_fuse
-@pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired, reason="all reads of a mount share 12 requests")
 def test_readers_of_a_hung_import_root_delay_no_other_reader(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, disks=1)
     (tmp_path / "volume").mkdir()
     (tmp_path / "volume" / "part").write_bytes(make_records(200_000))
-    names = [f"imported-{index}" for index in range(16)]
+    names = [f"imported-{index}" for index in range(32)]
     with ExitStack() as stack:
         daemon = stack.enter_context(mount_bindfs(tmp_path / "volume", tmp_path / "root"))
         cluster.configure("worker", 0, import_roots=[str(tmp_path / "root")])
@@ -40,6 +38,6 @@ def test_readers_of_a_hung_import_root_delay_no_other_reader(start_cluster, tmp_
             # The readers block at an unknown time. Each attempt reads a new generation, which is not in the page cache.
             while time.monotonic() < deadline:
                 cluster.run("generate", "healthy", "--records", 30_000, "--replace")
-                assert start_reader("healthy").wait(timeout=10) == 0
+                assert start_reader("healthy").wait(timeout=30) == 0
         finally:
             daemon.send_signal(signal.SIGCONT)

@@ -106,7 +106,7 @@ def test_job_outlasts_a_dead_connection_that_carries_records(start_cluster, dire
     cluster.run("verify", "data")
 
 
-@pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired, reason="the reader's keepalives are answered")
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="the reader's keepalives are answered")
 def test_read_outlasts_a_connection_that_loses_only_large_packets(cluster):
     """A worker reads like a client, but with a shorter failure_timeout. A probe that times out ends the wait too."""
     cluster.run("generate", "data", "--records", 1_500_000, "--replicas", 2)
@@ -127,17 +127,12 @@ def test_read_outlasts_a_connection_that_loses_only_large_packets(cluster):
     job.wait()
 
 
-@pytest.mark.parametrize("offset", [pytest.param(None, id="payload"), pytest.param(1, id="header_size", marks=(
-    pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired, reason="the checksum follows the header")))])
+@pytest.mark.parametrize("offset", [None, 1], ids=["payload", "header_size"])
 def test_get_outlasts_a_changed_byte_without_tls(cluster, network, offset):
-    """The changed header_size exceeds the whole response. A probe that times out under load ends the wait too."""
+    """The changed header_size exceeds the whole response."""
     cluster.put_bytes("data", RECORDS[:30_000], "--replicas", 3)
     for index in range(3):
         network.corrupt((index, CLIENTS), offset)
-    client = cluster.spawn("get", "data", "-")
-    try:
-        client.process.wait(timeout=15 * FAILURE_TIMEOUT_SECONDS if offset else 120)
-    finally:
-        client.process.kill()
-    assert client.wait().stdout == RECORDS[:30_000]
-    assert offset or "checksum" in client.stderr
+    client = cluster.run("get", "data", "-")
+    assert client.stdout == RECORDS[:30_000]
+    assert "checksum" in client.stderr

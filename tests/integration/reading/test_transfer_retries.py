@@ -121,7 +121,6 @@ def test_lookup_of_many_keys_returns_to_a_worker_after_a_broken_connection(start
         assert_same_records(output, b"".join(records))
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the search and the copy each wait for the worker")
 def test_key_range_waits_only_once_for_a_silent_worker(start_cluster):
     cluster = start_cluster(nodes=5, disks=1, threads=1)
     cluster.put_bytes("input", RECORDS)
@@ -134,7 +133,6 @@ def test_key_range_waits_only_once_for_a_silent_worker(start_cluster):
     assert_same_records(result.stdout, records[100_000:-100_000])
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only the first pending key counts as progress")
 def test_lookup_with_a_pending_key_outlasts_two_broken_connections(start_cluster, tmp_path):
     cluster = start_cluster(nodes=2, disks=1, threads=1)
     with closing(Network(cluster)) as network:

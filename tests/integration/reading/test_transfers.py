@@ -9,6 +9,7 @@ import pytest
 
 from harness.program import EXIT_REFUSED, EXIT_UNAVAILABLE, Invocation
 from harness.records import assert_same_records, compute_checksum, make_records
+from harness.stored_files import list_locations
 from harness.waiting import wait_until
 
 # Several files per worker, in a stream whose first files have 4 MiB.
@@ -48,6 +49,9 @@ def test_get_fails_over_in_mid_stream(start_cluster, fault):
     cluster.put_bytes("input", RECORDS)
     # Otherwise the client may have read all records ahead before the fault.
     cluster.throttle_workers("5MB/s", node_indexes=[0])
+    # This disk lacks the first file, and keeps a read pending however late the fault is.
+    assert "/worker-0/disk-1/" not in list_locations(cluster, "input")[0][0]["path"]
+    cluster.set_disk_fault(0, 1, "hang")
     client = cluster.spawn("get", "input", "-", bufsize=0)
     first_byte = client.process.stdout.read(1)
     getattr(cluster, fault)("worker", 0)

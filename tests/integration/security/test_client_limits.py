@@ -26,11 +26,11 @@ def run_with_thread_limit(cluster, thread_limit, *arguments, timeout_seconds=COM
 
 
 @requires_root
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="a thread pool joins its partial set")
-def test_mount_ends_if_it_cannot_create_its_threads(start_cluster):
+@pytest.mark.parametrize("thread_limit", [3, 5])
+def test_mount_ends_if_it_cannot_create_its_threads(start_cluster, thread_limit):
     cluster = start_cluster(nodes=1, disks=1)
     (cluster.directory / "mount").mkdir()
-    assert run_with_thread_limit(cluster, 20, "mount", "mount", timeout_seconds=10).returncode == EXIT_FAILED
+    assert run_with_thread_limit(cluster, thread_limit, "mount", "mount").returncode == EXIT_FAILED
 
 
 @requires_root

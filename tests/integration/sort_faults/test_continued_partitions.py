@@ -3,7 +3,7 @@
 import numpy
 import pytest
 from harness.records import assert_same_records, make_records, sort_records, split_records
-from harness.sort_passes import wait_for_passes
+from harness.sort_passes import kill_worker_within_passes, wait_for_passes
 
 JOB_ID = "nightly"
 WORKER_COUNT = 6
@@ -68,7 +68,7 @@ def test_keys_that_a_cut_divides_are_kept_once(cluster, unique):
 def test_prescribed_partitions_are_continued_by_their_workers(cluster):
     cluster.run("sort", "input", "reference", *GROUPED)
     start_sort(cluster, "input", "output", *GROUPED, "--partition-like", "reference")
-    cluster.kill("worker", 1)
+    kill_worker_within_passes(cluster, JOB_ID, 1, max_pass_count=1.25)
     status = finish_sort(cluster)
     assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
     assert list_group_bounds(cluster, "output") == list_group_bounds(cluster, "reference")

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-MISSES_LATE_HEARTBEAT = pytest.mark.xfail(strict=False, raises=AssertionError, reason="the last removal waits only 2 s")
+MISSES_LATE_HEARTBEAT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last removal waits only 2 s")
 
 
 @pytest.mark.parametrize("failure_timeout_seconds", [10, pytest.param(45, marks=MISSES_LATE_HEARTBEAT)])

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from harness.corruption import corrupt_file
 from harness.records import assert_same_records, make_records_with_ties, sort_records
-from harness.sort_passes import SECOND_PASS, wait_for_passes
+from harness.sort_passes import SECOND_PASS, kill_worker_within_passes, wait_for_passes
 
 RECORDS = make_records_with_ties(480_000)
 SORTED_RECORDS = sort_records(RECORDS)
@@ -196,7 +196,8 @@ def test_worker_without_input_merges_during_the_second_reads_and_survives_a_rest
     cluster.throttle_workers("12MB/s")
     cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--exchange", "deferred", "--replicas", 1, "--detach")
     wait_for_passes(cluster, JOB_ID, SECOND_PASS)
-    cluster.restart("worker", FAULTY_INDEX)
+    kill_worker_within_passes(cluster, JOB_ID, FAULTY_INDEX, max_pass_count=1.25)
+    cluster.start()
     cluster.throttle_workers("1GB/s")
     assert cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]["round_truncated"] == 1
     cluster.run("verify", "output", "--input=input")

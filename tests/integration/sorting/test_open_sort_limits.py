@@ -30,7 +30,7 @@ def test_repair_keeps_a_grouped_partition_on_one_worker(start_cluster, protectio
     assert_one_worker_per_partition(cluster)
 
 
-@pytest.mark.xfail(strict=False, reason="a replica that is dropped on a stalled disk is copied to any worker")
+@pytest.mark.xfail(strict=True, reason="a replica that is dropped on a stalled disk is copied to any worker")
 def test_stalled_disk_leaves_a_grouped_partition_on_one_worker(start_cluster):
     cluster = start_cluster(nodes=4, disks=3)
     cluster.run("generate", "input", "--records", 1_000_000, "--replicas", 2)

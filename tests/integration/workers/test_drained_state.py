@@ -141,7 +141,6 @@ def test_interrupt_ends_a_retirement_that_waits_for_a_reader(cluster):
     assert "worker-0 keeps draining" in retirement.wait(expected_exit_code=EXIT_UNAVAILABLE).stderr
 
 
-@pytest.mark.xfail(strict=False, reason="the request for the worker's status ignores the stop token")
 def test_interrupt_ends_a_retirement_without_a_leader(start_cluster):
     cluster = start_cluster(nodes=3, disks=1)
     retirement = spawn_retirement_that_waits_for_a_reader(cluster)
@@ -205,7 +204,6 @@ def test_retirement_reports_a_dataset_directory_that_the_worker_cannot_enter(clu
         directory.chmod(0o700)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the scan of a disk reports a directory's error")
 def test_retirement_reports_a_dataset_directory_that_is_not_writable(cluster):
     cluster.put_bytes("data", RECORDS)
     directory = list_data_files(cluster, 0)[0].parent
@@ -213,7 +211,7 @@ def test_retirement_reports_a_dataset_directory_that_is_not_writable(cluster):
     directory.chmod(0o500)
     try:
         restart_with_permission_checks(cluster)
-        cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_REFUSED, timeout_seconds=15)
+        cluster.run("nodes", "retire", "worker-0", expected_exit_code=EXIT_REFUSED)
     finally:
         directory.chmod(0o700)
 

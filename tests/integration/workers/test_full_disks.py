@@ -5,6 +5,7 @@ from contextlib import contextmanager
 
 import pytest
 from harness.small_disks import resize_disk, use_small_disks
+from harness.sort_passes import kill_worker_within_passes
 from harness.waiting import wait_until
 
 JOB_ID = "nightly"
@@ -50,7 +51,7 @@ def test_unfinished_output_of_a_lost_round_does_not_fill_the_disks(start_cluster
     with provide_history(start_cluster, tonight_record_count=400_000, free_space_factor=1.02, **hardware) as cluster:
         cluster.run(*MERGE, "--job-id", JOB_ID, "--detach")
         cluster.wait_for_status(JOB_ID, lambda status: status["progress"] > 0.6, "progress > 0.6")
-        cluster.kill("worker", LOST_INDEX)
+        kill_worker_within_passes(cluster, JOB_ID, LOST_INDEX, max_pass_count=1.75)
         status = finish_merge(cluster)
     assert status["recovery_round_count"] == 1
 

@@ -1,4 +1,4 @@
-"""Expected failures for the known issues of retirements and restores."""
+"""Retirements and restores with unreadable directories and read-only disks."""
 
 import shutil
 import subprocess
@@ -27,7 +27,6 @@ def restart_with_unreadable_directory(cluster, directory):
     restart_with_permission_checks(cluster)
 
 
-@pytest.mark.xfail(strict=False, raises=KnownIssueError, reason="one scan_failure ends the wait for all disks")
 def test_retirement_waits_for_the_deletions_on_another_disk(start_cluster):
     cluster = start_cluster(nodes=3, disks=2)
     with use_disk_images(cluster, [cluster.list_disks(0)[1]]) as (image,):
@@ -44,11 +43,9 @@ def test_retirement_waits_for_the_deletions_on_another_disk(start_cluster):
         finally:
             image.thaw()
         retirement.wait(expected_exit_code=None)
-        if has_exited and file_count:
-            raise KnownIssueError(f"file_count={file_count} on a disk that the error does not name")
+        assert not (has_exited and file_count), f"file_count={file_count} on a disk that the error does not name"
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="only a new scan resets scan_failure")
 def test_retirement_succeeds_after_the_deletion_of_an_unreadable_directory(start_cluster):
     cluster = start_cluster(nodes=3, disks=1)
     cluster.put_bytes("data", RECORDS)
@@ -56,11 +53,9 @@ def test_retirement_succeeds_after_the_deletion_of_an_unreadable_directory(start
     restart_with_unreadable_directory(cluster, directory)
     directory.chmod(0o700)
     shutil.rmtree(directory)
-    result = cluster.run("nodes", "retire", "worker-0", expected_exit_code=None)
+    wait_until(lambda: not cluster.list_nodes()["worker-0"]["disks"][0]["scan_failure"], "the worker has checked it")
+    cluster.run("nodes", "retire", "worker-0")
     assert cluster.get_bytes("data") == RECORDS
-    if "cannot delete its copies" in result.stderr:
-        raise KnownIssueError(result.stderr)
-    assert result.exit_code == 0
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a restore keeps the unstored bad blocks of its backup")

@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from harness.records import make_records
 from harness.small_disks import resize_disk, use_small_disks
 from harness.waiting import wait_until
@@ -10,7 +9,6 @@ from harness.waiting import wait_until
 WORKER_COUNT = 6
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the put ends its reservation before the next heartbeat")
 def test_job_behind_a_put_with_parity_is_refused_or_succeeds(start_cluster, tmp_path):
     """Each worker has 100 MB, of which the put takes at least 30 MB, and the job needs 80 MB."""
     upload = tmp_path / "upload"

@@ -152,7 +152,7 @@ class IntactReplicaMarkedError(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=False, raises=IntactReplicaMarkedError, reason="a failed open counts as a bad replica")
+@pytest.mark.xfail(strict=True, raises=IntactReplicaMarkedError, reason="a failed open counts as a bad replica")
 @pytest.mark.parametrize("replica_count, verify_exit_code", [(1, EXIT_FAILED), (2, 0)])
 def test_descriptor_limit_marks_no_replica_as_bad(start_cluster, replica_count, verify_exit_code):
     # A worker without descriptors could not reconnect after a timeout.
@@ -185,10 +185,10 @@ def require_job_success(cluster):
 
 
 # The worker may still have an idle thread for the confirmation.
-NEEDS_CONFIRMATION = pytest.mark.xfail(strict=False, raises=JobFailedError, reason="the commit needs that replica")
+NEEDS_CONFIRMATION = pytest.mark.xfail(strict=True, raises=JobFailedError, reason="the commit needs that replica")
 
 
-@pytest.mark.xfail(strict=False, raises=JobFailedError, reason="each encoding needs the worker while it is up")
+@pytest.mark.xfail(strict=True, raises=JobFailedError, reason="each encoding needs the worker while it is up")
 def test_sort_with_parity_on_three_workers_survives_a_lasting_thread_limit(start_cluster):
     cluster, _ = start_sort_with_thread_limit(start_cluster, "--parity")
     cluster.throttle_workers("1GB/s")

@@ -1,3 +1,4 @@
+#include "coordinator/core/catalog_lineage.h"
 #include "coordinator/simulation/cluster_test.h"
 #include "coordinator/store/catalog.h"
 #include "coordinator/store/catalog_restore.h"
@@ -98,6 +99,33 @@ TEST_F(DatasetLifecycleTest, CatalogOfAnotherVersionIsRejected) {
   cluster_.store.entries[kCatalogHeaderKey] = header.SerializeAsString();
   cluster_.stop_leader(0);
   EXPECT_THROW(cluster_.step(), CorruptionError);
+}
+
+// Release 0.5.0 opens only format_version=1. It would revoke a token without removing it from the list.
+TEST_F(DatasetLifecycleTest, UpgradedAndRestoredCatalogsHaveAFormatVersionThatRelease050Refuses) {
+  cluster_.stop_leader(0);
+  auto& entry = *cluster_.store.entries.find(kCatalogHeaderKey);
+  auto header = parse_catalog_entry<pb::CatalogHeader>(entry);
+  header.set_format_version(1);
+  entry.second = header.SerializeAsString();
+  const catalog::CatalogEntries restored =
+      prepare_restored_catalog(cluster_.store.entries, /*new_catalog_id=*/8, /*unix_ms=*/2);
+  cluster_.run_until("a leader is elected", [this] { return cluster_.has_leader(); });
+  for (const catalog::CatalogEntries& entries : {restored, cluster_.store.entries})
+    EXPECT_GT(parse_catalog_entry<pb::CatalogHeader>(*entries.find(kCatalogHeaderKey)).format_version(), 1);
+}
+
+TEST_F(DatasetLifecycleTest, RiseOfTheRevisionOffsetOutdatesTheCatalogForGood) {
+  cluster_.stop_leader(0);
+  pb::LineageRecord lineage = read_lineage_record(cluster_.store.entries);
+  // The simulated store has the offset 0.
+  lineage.set_max_revision_offset(-1);
+  cluster_.store.entries[kLineageKey] = lineage.SerializeAsString();
+  for (int term_index = 0; term_index < 2; ++term_index) {
+    cluster_.run_until("a leader is elected", [this] { return cluster_.has_leader(); });
+    EXPECT_THROW(get_leader().get_lineage().require_current_catalog(), UnavailableError);
+    cluster_.stop_leader(0);
+  }
 }
 
 TEST_F(DatasetLifecycleTest, ReturningWorkerDeletesWhatWasRemovedMeanwhile) {

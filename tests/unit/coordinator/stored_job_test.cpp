@@ -147,6 +147,19 @@ TEST_F(StoredMergeTest, UnfinishedAttemptOfRelease050IsContainedUnderBothOfItsId
   EXPECT_THROW(run_merge("merge.2"), RefusedError);
 }
 
+TEST_F(StoredMergeTest, RetryOfACancelledAttemptOfRelease050IsContainedUnderThatAttemptsId) {
+  get_leader().submit_job(make_merge_request("merge.2"));
+  get_leader().cancel_job("merge.2");
+  ASSERT_EQ(cluster_.wait_for_job("merge.2").state(), pb::JobStatus::cancelled);
+  store_record_as_release_050();
+  pb::JobRequest retry = make_merge_request("merge");
+  retry.set_retry_failed(true);
+  const pb::JobStatus status = cluster_.run_job(retry);
+  ASSERT_EQ(std::pair(status.attempt(), status.state()), std::pair(3U, pb::JobStatus::succeeded));
+  store_manifest_and_forget_job(get_leader().get_manifest("input"));
+  EXPECT_THROW(run_merge("merge.2"), RefusedError);
+}
+
 class QueuedMergeTest : public ClusterTest {
  protected:
   static constexpr int kMergeCount = 12;
