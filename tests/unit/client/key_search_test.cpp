@@ -1,6 +1,5 @@
 #include "client/key_search.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -48,6 +47,7 @@ class KeySearchTest : public testing::Test {
     index.set_stride_record_count(storage::choose_index_stride(fields, kRecordSize));
     index.set_first_key(format_key(keys[first_record]));
     index.mutable_file()->set_id(files.size());
+    index.mutable_file()->add_replicas()->set_worker("worker-0");
     std::string& file = files[index.file().id()];
     storage::KeyIndexEncoder encoder(fields, kRecordSize, index, /*buffer_bytes=*/5000, [&](Buffer bytes) {
       file.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
@@ -150,15 +150,12 @@ TEST_F(KeySearchTest, TimeoutDisablesAnIndex) {
   EXPECT_EQ(count_reads_with_a_failed_leaf<UnavailableError>(std::chrono::seconds(1)), 2);
 }
 
-// An expected failure: a timeout disables only the index that has met it.
 TEST_F(KeySearchTest, SilentWorkerIsAwaitedOnlyOnceForAllOfItsIndexes) {
-  for (pb::KeyIndex& index : *manifest.mutable_partitions(0)->mutable_key_indexes())
-    index.mutable_file()->add_replicas()->set_worker("silent");
   const int timeout_count = count_index_reads({1000, kRecordCount - 1000}, [](int) {
     std::this_thread::sleep_for(std::chrono::seconds(1));
     throw UnavailableError("the worker is silent");
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 1), "Which is: 2\n");
+  EXPECT_EQ(timeout_count, 1);
 }
 
 TEST_F(KeySearchTest, IndexOfOtherRecordsIsReportedAsCorruption) {
