@@ -94,7 +94,7 @@ void check_rack_protection(const pb::DatasetHeader& header, const ManifestPointe
 
 SpaceRequirement add_rack_parity_space(const pb::DatasetHeader& header, const ReplicaPlacement& placement,
                                        const WorkerMap& workers, SpaceRequirement space) {
-  if (!header.keeps_rack_protection() || header.parity_count() == 0 || placement.get_domain_count() < 2) return space;
+  if (header.parity_count() == 0 || placement.get_domain_count() < 2) return space;
   std::vector<ParityNode> nodes;
   for (const PlacementNode& node : placement.get_nodes()) {
     const auto entry = space.find(node.name);

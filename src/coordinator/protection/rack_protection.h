@@ -30,8 +30,7 @@ bool needs_replicas_for_racks(const ManifestPointer& replaced, const WorkerMap& 
 void check_rack_protection(const pb::DatasetHeader& header, const ManifestPointer& replaced, const WorkerMap& workers,
                            DiskIdSet& full_disks);
 
-// `space` holds the data files of a load on `placement`. Adds their parity if `header` has keeps_rack_protection,
-// because narrow groups can take as much space as the data.
+// `space` holds the data files of a load on `placement`. Adds their parity, if `header` has any.
 SpaceRequirement add_rack_parity_space(const pb::DatasetHeader& header, const ReplicaPlacement& placement,
                                        const WorkerMap& workers, SpaceRequirement space);
 
