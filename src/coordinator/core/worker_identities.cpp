@@ -34,12 +34,12 @@ void WorkerIdentities::check_name_conflict(const pb::Registration& registration,
     throw RefusedError("worker {} at address={} has incarnation={}, but another process with this name is live", name,
                        registration.address(), format_id(registration.incarnation()));
   }
-  const WorkerInfo& holder = table_.get_worker(name);
+  WorkerInfo& holder = table_.get_worker(name);
   // The records of releases up to 0.4.1 have no disk IDs.
   const bool has_unknown_disks = !holder.is_live && std::ranges::none_of(holder.disks, &pb::DiskStatus::disk_id);
   if (has_common_disk(holder, registration) || has_unknown_disks || registration.address() == holder.address) {
     if (!is_responsive || registration.incarnation() == holder.incarnation) return;
-    others.refused_incarnation = registration.incarnation();
+    holder.refused_incarnation = registration.incarnation();
   }
   throw RefusedError(
       "the worker at address={} has name={}, which the live worker at address={} uses: set a unique name",
@@ -56,7 +56,7 @@ bool WorkerIdentities::assign_name(WorkerInfo& worker, const pb::Registration& r
   }
   const std::uint64_t incarnation = registration.incarnation();
   OtherProcesses& others = processes_[name];
-  others.refused_incarnation = 0;
+  worker.refused_incarnation = 0;
   std::erase(others.superseded_incarnations, incarnation);
   const std::uint64_t previous = std::exchange(worker.incarnation, incarnation);
   const std::string description =
@@ -71,9 +71,9 @@ bool WorkerIdentities::assign_name(WorkerInfo& worker, const pb::Registration& r
 }
 
 void WorkerIdentities::handle_heartbeat(const std::string& name) {
-  OtherProcesses& others = processes_[name];
-  if (others.refused_incarnation == 0) return;
-  others.supersede_incarnation(std::exchange(others.refused_incarnation, 0));
+  WorkerInfo& worker = table_.get_worker(name);
+  if (worker.refused_incarnation == 0) return;
+  processes_[name].supersede_incarnation(std::exchange(worker.refused_incarnation, 0));
   table_.changed_names.insert(name);
 }
 

@@ -32,8 +32,6 @@ class WorkerIdentities {
   // The other processes that have had one name.
   struct OtherProcesses {
     std::deque<std::uint64_t> superseded_incarnations;
-    // Refused since the latest heartbeat.
-    std::uint64_t refused_incarnation = 0;
 
     void supersede_incarnation(std::uint64_t incarnation);
   };

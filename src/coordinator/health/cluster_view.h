@@ -47,6 +47,9 @@ struct WorkerInfo {
   std::optional<pb::Slowness> slowness;
   // Registered, and heard from within the failure timeout.
   bool is_live = false;
+  // Unless zero, another process with its name and its address or disks has been refused since its latest heartbeat,
+  // so the worker may have restarted.
+  std::uint64_t refused_incarnation = 0;
   // On the job clock. Zero if this leader has not declared the worker lost.
   double lost_seconds = 0;
   bool is_draining = false;

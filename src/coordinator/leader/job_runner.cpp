@@ -226,6 +226,19 @@ void JobRunner::release_budget() {
   needs_scheduling_ = true;
 }
 
+void JobRunner::set_borrower(const std::string& borrower_id) {
+  borrower_id_ = borrower_id;
+  if (std::exchange(is_lending_, false)) set_budget(budget_);
+}
+
+bool JobRunner::try_lend_budget() {
+  if (borrower_id_.empty() || !has_main_pool() || wait_ != JobWait::kNone) return false;
+  // The borrower replaces the chart.
+  stage_record();
+  is_lending_ = needs_scheduling_ = true;
+  return true;
+}
+
 void JobRunner::handle_tick() {
   if (!is_running()) return;
   if (wait_ == JobWait::kBudget) record_progress();

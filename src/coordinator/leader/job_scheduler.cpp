@@ -138,6 +138,8 @@ bool JobScheduler::is_large_job_waiting() const {
 
 std::optional<pb::MemoryBudget> JobScheduler::find_free_budget(const JobRunner& job,
                                                                std::optional<std::size_t> demand_bytes) const {
+  if (std::ranges::any_of(jobs_, [&](const JobRunner* other) { return other->is_lending_budget_to(job); }))
+    return pb::MemoryBudget();
   const bool fits_in_reserve = demand_bytes && !is_reserve_blocked_ && *demand_bytes <= get_free_reserve_bytes();
   const bool may_take_main = !is_main_blocked_ && find_main_holder() == nullptr &&
                              !(demand_bytes && is_large_job_waiting()) &&

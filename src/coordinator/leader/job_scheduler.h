@@ -14,6 +14,7 @@ namespace pipesort::coordinator {
 // One job has the main pool. Small jobs and repair share the reserve, and take the main pool only if no large job waits
 // for it. A repair gives it back when one does. Within a pool, no job overtakes one that waits for memory, or takes
 // the disk space for which one waits. A put takes the turn of a job that waits for its second replicas.
+// Between two rounds, a sort may lend the main pool to the repair of its input.
 class JobScheduler {
  public:
   // `jobs` are the unfinished ones in order of submission. `reserve_bytes` is the reserve of each worker.

@@ -2,6 +2,8 @@
 
 #include <unordered_map>
 
+#include "coordinator/tasks/file_replicas.h"
+#include "coordinator/tasks/job_support.h"
 #include "storage/files/manifest_layout.h"
 #include "storage/parity/index.h"
 #include "util/numeric.h"
@@ -76,6 +78,31 @@ int ParityCoverage::remove_replaced_groups(pb::Manifest& manifest) const {
     if (is_needed) *manifest.add_parity_groups() = std::move(groups[group_index]);
   }
   return groups.size() - manifest.parity_groups_size();
+}
+
+PendingUnits list_pending_units(const pb::Manifest& manifest, const ParityCoverage& coverage,
+                                const WorkerMap& workers) {
+  const pb::DatasetHeader& header = manifest.header();
+  const std::uint64_t unit_size = storage::get_parity_unit_size(header);
+  PendingUnits pending;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      const std::vector<std::uint32_t> unit_indexes = coverage.list_uncovered_units(file.id());
+      const std::vector<pb::Replica> replicas = list_usable_replicas(workers, file);
+      if (unit_indexes.empty() || replicas.empty()) continue;
+      const std::string& worker = replicas.front().worker();
+      auto& entry = *get_or_add_spec(pending.specs, worker, header).mutable_send_parity()->add_files();
+      *entry.mutable_file() = file;
+      entry.mutable_file()->mutable_replicas()->Assign(replicas.begin(), replicas.begin() + 1);
+      entry.mutable_unit_indexes()->Add(unit_indexes.begin(), unit_indexes.end());
+      ++pending.file_counts[{worker, replicas.front().disk_index()}];
+      // A short unit takes as much parity as a whole one.
+      pending.bytes_by_worker[worker] += static_cast<double>(unit_indexes.size() * unit_size);
+      pending.byte_count +=
+          std::min(unit_indexes.size() * unit_size, storage::get_stored_size(file, header.record_size()));
+    }
+  }
+  return pending;
 }
 
 }  // namespace pipesort::coordinator

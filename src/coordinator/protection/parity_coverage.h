@@ -34,4 +34,16 @@ class ParityCoverage {
   std::vector<bool> is_sufficient_;
 };
 
+// The units to encode.
+struct PendingUnits {
+  TaskSpecs specs;
+  std::map<std::string, double> bytes_by_worker;
+  std::map<DiskId, std::uint32_t> file_counts;
+  std::uint64_t byte_count = 0;
+};
+
+// Returns the units of `manifest` that `coverage` lists as uncovered, and that have a usable replica. The tasks have no
+// plan yet.
+PendingUnits list_pending_units(const pb::Manifest& manifest, const ParityCoverage& coverage, const WorkerMap& workers);
+
 }  // namespace pipesort::coordinator

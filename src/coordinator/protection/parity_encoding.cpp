@@ -7,7 +7,6 @@
 #include "coordinator/protection/encoding_tasks.h"
 #include "coordinator/protection/parity_coverage.h"
 #include "coordinator/protection/rack_protection.h"
-#include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/job_support.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "plan/parity_settings.h"
@@ -18,41 +17,8 @@
 namespace pipesort::coordinator {
 namespace {
 
-// Each attempt encodes only what the previous one has left.
+// Each attempt encodes only what the previous one has left. One that a lost sender ends after some progress is free.
 constexpr int kMaxEncodingAttemptCount = 4;
-
-// The units to encode.
-struct PendingUnits {
-  TaskSpecs specs;
-  std::map<std::string, double> bytes_by_worker;
-  std::map<DiskId, std::uint32_t> file_counts;
-  std::uint64_t byte_count = 0;
-};
-
-PendingUnits list_pending_units(const pb::Manifest& manifest, const ParityCoverage& coverage,
-                                const WorkerMap& workers) {
-  const pb::DatasetHeader& header = manifest.header();
-  const std::uint64_t unit_size = storage::get_parity_unit_size(header);
-  PendingUnits pending;
-  for (const pb::Partition& partition : manifest.partitions()) {
-    for (const pb::DataFile& file : partition.files()) {
-      const std::vector<std::uint32_t> unit_indexes = coverage.list_uncovered_units(file.id());
-      const std::vector<pb::Replica> replicas = list_usable_replicas(workers, file);
-      if (unit_indexes.empty() || replicas.empty()) continue;
-      const std::string& worker = replicas.front().worker();
-      auto& entry = *get_or_add_spec(pending.specs, worker, header).mutable_send_parity()->add_files();
-      *entry.mutable_file() = file;
-      entry.mutable_file()->mutable_replicas()->Assign(replicas.begin(), replicas.begin() + 1);
-      entry.mutable_unit_indexes()->Add(unit_indexes.begin(), unit_indexes.end());
-      ++pending.file_counts[{worker, replicas.front().disk_index()}];
-      // A short unit takes as much parity as a whole one.
-      pending.bytes_by_worker[worker] += static_cast<double>(unit_indexes.size() * unit_size);
-      pending.byte_count +=
-          std::min(unit_indexes.size() * unit_size, storage::get_stored_size(file, header.record_size()));
-    }
-  }
-  return pending;
-}
 
 // Adds accumulators from the racks that have the fewest of `nodes`, until wide groups can survive the loss of a rack.
 void add_accumulators_of_other_racks(const ReplicaPlacement& placement, const WorkerMap& workers,
@@ -165,6 +131,7 @@ void ParityEncoding::start(pb::Manifest manifest, int required_tolerance, DrainP
   on_done_ = std::move(on_done);
   other_space_ = std::move(other_space);
   attempt_count_ = 0;
+  has_lost_sender_ = false;
   avoided_workers_ = add_slow_workers(context_.get_workers(), initially_avoided_workers_);
   last_failure_ = "no accumulator has accepted some units";
   start_attempt();
@@ -186,6 +153,7 @@ void ParityEncoding::start_attempt() {
   PendingUnits pending = list_pending_units(result_.manifest, coverage, workers);
   result_.has_changed |= coverage.remove_replaced_groups(result_.manifest) > 0;
   if (pending.specs.empty()) return finish(tolerance < required_tolerance_ ? shortage : "");
+  if (std::exchange(has_lost_sender_, false) && pending.byte_count < byte_count_) --attempt_count_;
   if (attempt_count_++ == kMaxEncodingAttemptCount) return finish(last_failure_);
 
   if (std::cmp_less_equal(make_placement(workers, avoided_workers_).get_domain_count(), tolerance)) {
@@ -253,16 +221,20 @@ void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_spec
   const auto handle_sends = [=, this, encoding_id = plan.encoding_id()](const TaskOutcomes& outcomes) {
     is_sending_ = false;
     sent_byte_count_ = byte_count_;
+    has_lost_sender_ =
+        std::ranges::any_of(outcomes, [](const auto& entry) { return entry.second.report.failure().is_loss(); });
     record_failures(outcomes, /*are_accumulators=*/false);
     if (producer_) producer_->on_outcomes(outcomes);
     tasks_.run(plan_parity_finish(encoding_id, accumulators, context_.get_workers()), handle_finish);
   };
+  // The units of a sender that has restarted would take as long in an attempt of their own as those of all senders.
+  const TaskGroup::OnLoss on_loss = producer_ ? TaskGroup::OnLoss::kContinue : TaskGroup::OnLoss::kEndRun;
   accumulator_tasks_.emplace(context_, TaskGroup::Release::kOnDestruction);
   accumulator_tasks_->run(std::move(open_specs),
                           [=, this, send_specs = std::move(send_specs)](const TaskOutcomes& outcomes) mutable {
                             record_failures(outcomes, /*are_accumulators=*/true);
                             is_sending_ = true;
-                            tasks_.run(std::move(send_specs), handle_sends);
+                            tasks_.run(std::move(send_specs), handle_sends, on_loss);
                           });
 }
 

@@ -79,6 +79,8 @@ class ParityEncoding {
   std::uint64_t byte_count_ = 0;
   std::uint64_t sent_byte_count_ = 0;
   bool is_sending_ = false;
+  // In the latest attempt.
+  bool has_lost_sender_ = false;
 };
 
 }  // namespace pipesort::coordinator

@@ -212,7 +212,8 @@ void PreCommit::handle_confirmations(const TaskOutcomes& outcomes) {
   // A holder that was down when the confirmation started has no entry.
   for (const pb::DataFile* file : storage::list_stored_files(result_.manifest)) {
     for (const pb::Replica& replica : file->replicas()) {
-      if (incarnations_[replica.worker()] == context_.get_workers().at(replica.worker()).incarnation) continue;
+      const WorkerInfo& holder = context_.get_workers().at(replica.worker());
+      if (incarnations_[holder.name] == holder.incarnation && holder.refused_incarnation == 0) continue;
       if (failure.empty()) failure = fmt::format("worker {} restarted before the commit", replica.worker());
     }
   }

@@ -21,7 +21,8 @@ std::vector<const pb::DataFile*> list_unreachable_files(const pb::FinishedRange&
   return files;
 }
 
-// Returns the files and the parity of the finished output.
+}  // namespace
+
 pb::Manifest make_partial_manifest(const pb::SortProgress& progress) {
   pb::Manifest manifest;
   manifest.mutable_header()->set_parity_unit_record_count(progress.parity_unit_record_count());
@@ -30,8 +31,6 @@ pb::Manifest make_partial_manifest(const pb::SortProgress& progress) {
   *manifest.mutable_parity_groups() = progress.parity_groups();
   return manifest;
 }
-
-}  // namespace
 
 bool is_continuation(const pb::FinishedRange& previous, const pb::FinishedRange& next) {
   return previous.is_truncated() && previous.range().upper() == next.range().lower() &&

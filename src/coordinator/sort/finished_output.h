@@ -15,6 +15,9 @@ namespace pipesort::coordinator {
 // Ascending.
 using FinishedRanges = google::protobuf::RepeatedPtrField<pb::FinishedRange>;
 
+// Returns the files and the parity of the finished output. Its header has only the size of the parity units.
+pb::Manifest make_partial_manifest(const pb::SortProgress& progress);
+
 bool is_continuation(const pb::FinishedRange& previous, const pb::FinishedRange& next);
 
 // Removes each partition for one of whose ranges `is_lost` holds. Returns the number of removed ranges.

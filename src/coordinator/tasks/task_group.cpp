@@ -65,8 +65,9 @@ TaskGroup::~TaskGroup() {
   for (const TaskId task_id : ended_task_ids_) context_.release_task(task_id);
 }
 
-void TaskGroup::run(TaskSpecs specs, Callback on_done) {
+void TaskGroup::run(TaskSpecs specs, Callback on_done, OnLoss on_loss) {
   on_done_ = std::move(on_done);
+  on_loss_ = on_loss;
   processed_bytes_ = 0;
   for (auto& entry : specs) {
     outcomes_[entry.first].spec = std::move(entry.second);
@@ -102,6 +103,12 @@ void TaskGroup::handle_report(const std::string& worker, const pb::TaskReport& r
     return start_batch(worker, task.next_file_index);
   }
   running_tasks_.erase(worker);
+  if (report.failure().is_loss() && on_loss_ == OnLoss::kEndRun) {
+    for (const auto& [other_worker, other_task] : std::exchange(running_tasks_, {})) {
+      context_.release_task(other_task.task_id);
+      outcomes_.erase(other_worker);
+    }
+  }
   finish_if_done();
 }
 

@@ -50,9 +50,12 @@ class TaskGroup {
   TaskGroup& operator=(const TaskGroup&) = delete;
   ~TaskGroup();
 
+  // Whether the loss of a worker also releases the other running tasks, which then have no outcome.
+  enum class OnLoss : std::uint8_t { kContinue, kEndRun };
+
   // The previous run must have ended. `on_done` may call run() or destroy the group; it is called from inside run() if
   // `specs` is empty.
-  void run(TaskSpecs specs, Callback on_done);
+  void run(TaskSpecs specs, Callback on_done, OnLoss on_loss = OnLoss::kContinue);
 
   // Returns the sum over the tasks of the latest run.
   std::uint64_t get_processed_bytes() const { return processed_bytes_; }
@@ -76,6 +79,7 @@ class TaskGroup {
   std::vector<TaskId> ended_task_ids_;
   TaskOutcomes outcomes_;
   Callback on_done_;
+  OnLoss on_loss_ = OnLoss::kContinue;
   std::uint64_t processed_bytes_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "storage/parity/segment_schedule.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "util/median.h"
 #include "util/numeric.h"
@@ -8,7 +9,8 @@
 namespace pipesort::storage {
 
 pb::PositionWindow SenderPositions::add_position(std::uint64_t position) {
-  recent_positions_.push_back(position);
+  if (position > 0) recent_positions_.push_back(position);
+  if (recent_positions_.empty()) return {};
   if (recent_positions_.size() > column_count_) recent_positions_.pop_front();
   // Each sender comes once in column_count of its units, so it has advanced by half as many since.
   const std::uint64_t typical_position =
@@ -41,6 +43,13 @@ bool SegmentSchedule::add_stripe(const pb::PositionWindow& window) {
   }
   segment_unit_count_ += units_per_stripe_;
   return is_due;
+}
+
+std::uint32_t SegmentSchedule::find_layout_index(const pb::PositionWindow& window) const {
+  const std::uint64_t position = std::midpoint(window.start(), window.end());
+  std::uint32_t index = 0;
+  while (index + 1 < segment_count_ && count_units_before(index + 1) < position) ++index;
+  return index % layout_count_;
 }
 
 std::uint64_t SegmentSchedule::get_position() const {

@@ -18,7 +18,8 @@ class SenderPositions {
   SenderPositions(std::size_t open_row_count, std::size_t column_count)
       : open_row_count_(open_row_count), column_count_(column_count) {}
 
-  // Records the position of the sender of a unit, and returns the positions whose units the open rows can take.
+  // Records the position of the sender of a unit, and returns the positions whose units the open rows can take. A
+  // `position` of zero is not recorded. The result has no end before the first other one.
   pb::PositionWindow add_position(std::uint64_t position);
 
  private:
@@ -38,6 +39,8 @@ class SegmentSchedule {
   bool add_stripe(const pb::PositionWindow& window);
 
   std::uint32_t get_layout_index() const { return segment_index_ % layout_count_; }
+  // Returns the layout of the senders in the middle of `window`, for a sender that has no segments of its own.
+  std::uint32_t find_layout_index(const pb::PositionWindow& window) const;
   std::uint64_t get_position() const;
   // Returns the planned units of the current layout, or 0 if it lasts until the end of the partition.
   std::uint64_t count_layout_units() const;

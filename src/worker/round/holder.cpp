@@ -111,4 +111,12 @@ std::shared_ptr<Holder> HolderTable::find_holder(std::uint64_t store_id) const {
   return holder;
 }
 
+std::size_t HolderTable::sum_memory_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& [store_id, entry] : holders_) {
+    if (const std::shared_ptr<Holder> holder = entry.lock()) bytes += holder->get_memory_bytes();
+  }
+  return bytes;
+}
+
 }  // namespace pipesort::worker

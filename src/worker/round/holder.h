@@ -64,6 +64,8 @@ class HolderTable {
   std::unique_ptr<Task> create_task(const WorkerContext& context, std::uint64_t task_id, const pb::HolderSpec& spec);
   // Returns null for a `store_id` of zero. Throws UnavailableError if the task has ended.
   std::shared_ptr<Holder> find_holder(std::uint64_t store_id) const;
+  // Returns the arena memory of all holders.
+  std::size_t sum_memory_bytes() const;
 
  private:
   std::map<std::uint64_t, std::weak_ptr<Holder>> holders_;

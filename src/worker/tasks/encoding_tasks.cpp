@@ -22,6 +22,10 @@ constexpr std::size_t kMaxPendingReadCount = 2;
 
 using EncodedFiles = std::vector<const pb::SendParityTask::File*>;
 
+std::size_t get_task_arena_bytes(const WorkerContext& context) {
+  return subtract_saturating(context.storage.arena->get_capacity(), context.bucket_store_bytes);
+}
+
 std::uint64_t count_units(const EncodedFiles& files) {
   std::uint64_t count = 0;
   for (const pb::SendParityTask::File* file : files) count += file->unit_indexes().size();
@@ -119,7 +123,7 @@ class UnitReader {
 void run_open_parity_task(TaskRun& run, const std::stop_token& stop) {
   const WorkerContext& context = run.get_context();
   const pb::ParityPlan& plan = run.get_spec().open_parity().plan();
-  const std::size_t arena_bytes = context.storage.arena->get_capacity();
+  const std::size_t arena_bytes = get_task_arena_bytes(context);
   const storage::ParityAccumulator accumulator(
       context.storage, *context.parity_service, plan,
       plan::choose_accumulator_row_count(plan.unit_record_count() * plan.record_size(), arena_bytes,
@@ -146,7 +150,7 @@ void run_send_parity_task(TaskRun& run, const std::stop_token& stop) {
   }
   storage::ParitySender sender(storage, task.plan());
   process_disk_queues(queues, stop, [&](const EncodedFiles& files, const std::stop_token& queue_stop) {
-    const std::size_t memory_bytes = storage.arena->get_capacity() / kArenaShareDivisor / queues.size();
+    const std::size_t memory_bytes = get_task_arena_bytes(run.get_context()) / kArenaShareDivisor / queues.size();
     UnitReader(run, sender, layout_unit_counts, memory_bytes, queue_stop).send_files(files);
   });
   sender.wait_until_sent(stop);

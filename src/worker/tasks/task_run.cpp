@@ -13,7 +13,7 @@ std::size_t TaskRun::get_stream_memory_bytes(std::size_t stream_count, std::size
   // The rest of the arena serves peers, clients and an encoding by the same job.
   const std::size_t task_bytes =
       context_.reserve_bytes > 0 ? context_.reserve_bytes : plan::get_arena_bytes(context_.hardware.memory_bytes());
-  return std::min(task_bytes / 2 / stream_count, max_bytes);
+  return std::min(subtract_saturating(task_bytes, context_.bucket_store_bytes) / 2 / stream_count, max_bytes);
 }
 
 storage::PartitionReader::Options TaskRun::get_reader_options(std::size_t stream_count,

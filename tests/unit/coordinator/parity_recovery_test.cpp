@@ -65,9 +65,30 @@ TEST_F(ParityRecoveryTest, LostHolderCostsOnlyItsOwnRows) {
   cluster_.get_worker(0).is_merge_slow = false;
   const pb::JobStatus status = expect_success();
   EXPECT_EQ(status.recovery_round_count(), 1);
-  ASSERT_EQ(get_counter(status, "parity_encoded"), 1);
-  const std::string& message = std::ranges::find(status.events(), "parity_encoded", &pb::JobEvent::kind)->message();
+  // The recovery round encodes these rows, and leaves nothing for the commit.
+  EXPECT_EQ(get_counter(status, "parity_encoded"), 0);
+  EXPECT_EQ(get_tolerance("output"), 2);
+  ASSERT_EQ(get_counter(status, "encoding_overlapped"), 1);
+  const std::string& message =
+      std::ranges::find(status.events(), "encoding_overlapped", &pb::JobEvent::kind)->message();
   EXPECT_LT(std::stoull(message.substr(message.rfind('=') + 1)), kRecordCount * kRecordSize / 2) << message;
+}
+
+TEST_F(ParityRecoveryTest, RestartWithAnEmptyDiskAfterTheConfirmationDelaysTheCommit) {
+  submit_sort();
+  cluster_.run_until("the commit starts", [&] { return get_leader().get_job_status("sort").phase() == "commit"; });
+  // Worker 1 delays the commit until worker 0 has confirmed its files, and its new process has been refused.
+  cluster_.get_worker(1).is_hung = true;
+  cluster_.run_for(2);
+  ModelWorker& worker = cluster_.get_worker(0);
+  worker.stop_process();
+  cluster_.break_connection(0, /*is_reset=*/false);
+  worker.disks.assign(worker.disks.size(), {});
+  worker.start_process();
+  cluster_.get_worker(1).is_hung = false;
+  const pb::JobStatus status = expect_success();
+  EXPECT_GT(cluster_.counters["connection_rejected"], 0);
+  EXPECT_EQ(get_counter(status, "output_rebuilt"), 1);
 }
 
 TEST_F(ParityRecoveryTest, OutputOfAWorkerThatIsLostAfterItsRangeIsRebuiltWithoutItsInput) {

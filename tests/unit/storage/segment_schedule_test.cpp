@@ -67,5 +67,19 @@ TEST(SegmentScheduleTest, UnequalRatesCostAboutTheirSpread) {
   EXPECT_LT(measure_row_overhead(get_progress, /*uses_window=*/true), 1.2);
 }
 
+TEST(SegmentScheduleTest, SenderWithoutAPositionFollowsTheLayoutOfTheOthers) {
+  pb::ParityPlan plan;
+  plan.set_unit_record_count(1);
+  plan.set_segment_count(kLayoutCount);
+  plan.set_layout_count(kLayoutCount);
+  plan.set_segment_record_count(kUnitsPerSegment);
+  const SegmentSchedule schedule(plan, /*stripe_record_count=*/1);
+  SenderPositions positions(kOpenRowCount, kColumnCount);
+  EXPECT_EQ(schedule.find_layout_index(positions.add_position(0)), 0);
+  positions.add_position(5 * kUnitsPerSegment + kUnitsPerSegment / 2);
+  for (std::size_t count = 0; count < 2 * kColumnCount; ++count)
+    EXPECT_EQ(schedule.find_layout_index(positions.add_position(0)), 5);
+}
+
 }  // namespace
 }  // namespace pipesort::storage

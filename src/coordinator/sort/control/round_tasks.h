@@ -9,6 +9,7 @@
 #include "coordinator/sort/finished_output.h"
 #include "coordinator/sort/groups/grouped_round.h"
 #include "coordinator/sort/rebuilt_input.h"
+#include "coordinator/tasks/task_group.h"
 
 namespace pipesort::coordinator {
 
@@ -22,7 +23,7 @@ class RoundTasks {
              const RoundMembers& members, const ReadAdvisor& advisor, ReportCallback on_report);
 
   // `spec` has the fields that all members share. `groups` is null in a direct round, and must outlive the object.
-  void start(pb::RoundSpec spec, const GroupedRound* groups);
+  void start(pb::RoundSpec spec, const GroupedRound* groups, TaskSpecs pending_parity);
   // Takes over the tasks that an earlier leader has started.
   void resume();
   // Empty after resume().
@@ -54,6 +55,7 @@ class RoundTasks {
   const ReportCallback on_report_;
   const GroupedRound* groups_ = nullptr;
   std::map<std::string, WorkerOutput> worker_outputs_;
+  TaskSpecs pending_parity_;
   // By member index.
   std::vector<std::vector<pb::OutputCandidate>> output_candidates_;
   // Reused for all members, because copying the lists of members and ranges for each takes quadratic time.

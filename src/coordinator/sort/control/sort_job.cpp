@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "coordinator/sort/avoided_workers.h"
+#include "coordinator/sort/control/pending_parity.h"
 #include "coordinator/sort/round_limit.h"
 #include "coordinator/sort/sort_filter.h"
 #include "coordinator/sort/sort_progress.h"
@@ -180,6 +181,7 @@ bool SortJob::is_output_complete() const {
 
 void SortJob::choose_next_step() {
   if (context_.get_membership().is_awaiting_workers() || holders_.is_awaiting_reports()) return;
+  if (context_.is_lending_budget()) return context_.record_progress();
   // A repair, or a worker that restarts with another disk list, changes the placement.
   if (std::ranges::any_of(parameters_.inputs, [this](const SortInput& input) {
         return context_.get_input(input.manifest->header().name()) != input.manifest;
@@ -196,6 +198,9 @@ void SortJob::choose_next_step() {
                  find_unmet_precondition(parameters_, context_.get_workers())) {
     // Unreachable ranges are kept meanwhile: the worker that the job waits for may bring them back.
     wait_for_workers(*precondition);
+  } else if (context_.try_lend_budget()) {
+    context_.set_phase("repairing_input");
+    context_.add_event("input_repair_wait", "the input would not survive a further loss");
   } else {
     wait_start_seconds_.reset();
     if (context_.try_acquire_budget()) {
@@ -287,6 +292,7 @@ SortAdmission SortJob::admit_round(pb::RoundPlan& plan) {
     context_.add_event("finished_ranges_lost", fmt::format("range_count={} have no usable replica", count));
   }
   plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults());
+  holders_.exclude_small_receivers(plan);
   const std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
   SortAdmission admission = plan_exchange(receivers);
   // Only a distribution round is cheap to end if a slow sender lags.
@@ -367,7 +373,8 @@ void SortJob::start_round() {
   *progress_.mutable_round() = std::move(plan);
   create_round();
   breakdown_.start_round(round_->get_members(), get_breakdown_kind(progress_.round().kind()));
-  round_->start(find_unfinished_ranges(progress_).ranges, admission, std::move(groups));
+  round_->start(find_unfinished_ranges(progress_).ranges, admission, std::move(groups),
+                plan_pending_parity(context_, parameters_, progress_, admission.requirement));
   forecast_.start_round(round_->get_members(), admission.model);
   forecast_.update_estimate();
   context_.record_progress();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/sort/groups/bucket_plan.h"
+#include "coordinator/sort/round_planner.h"
 #include "coordinator/tasks/task_group.h"
 
 namespace pipesort::coordinator {
@@ -79,6 +80,34 @@ PieceTable BucketHolders::list_pieces() const {
     if (std::ranges::count(ranges, index, &pb::KeyRange::member_index) == 0) pieces.skip_group(index);
   }
   return pieces;
+}
+
+void BucketHolders::exclude_small_receivers(pb::RoundPlan& plan) {
+  if (!has_buckets()) return;
+  const pb::BucketPlan& buckets = progress_.buckets();
+  const std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
+  const std::vector<std::uint32_t> member_indexes = list_receiver_indexes(plan);
+  std::optional<plan::GroupRoundShapes> shapes;
+  // By member index.
+  std::map<std::uint32_t, std::string> reasons;
+  for (std::size_t index = 0; index < receivers.size(); ++index) {
+    const WorkerInfo& worker = *receivers[index];
+    const pb::Holder* holder = find_holder(buckets, worker.name);
+    if (holder != nullptr && holder->incarnation() == worker.incarnation) continue;
+    if (!shapes) shapes = make_group_round_shapes(parameters_.shape, receivers, buckets);
+    try {
+      plan::choose_holder_settings(get_usable_hardware(worker), *shapes, buckets.step_count());
+    } catch (const RefusedError& error) {
+      reasons[member_indexes[index]] = fmt::format("worker {} gets no buckets: {}", worker.name, error.what());
+    }
+  }
+  if (reasons.size() == receivers.size()) {
+    context_.add_event("buckets_discarded", reasons.begin()->second);
+    return discard();
+  }
+  if (!reasons.empty()) context_.add_event("holder_skipped", reasons.begin()->second);
+  for (const auto& [member_index, reason] : reasons) plan.add_scan_only_member_indexes(member_index);
+  std::ranges::sort(*plan.mutable_scan_only_member_indexes());
 }
 
 PieceTable BucketHolders::prepare_round(WorkerList receivers) {

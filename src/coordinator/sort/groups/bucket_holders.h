@@ -31,6 +31,9 @@ class BucketHolders {
   // Returns the part of the input that the next round has to scan. No report may be awaited.
   double get_unscanned_fraction() const { return has_buckets() ? list_pieces().get_scanned_fraction() : 1; }
 
+  // Makes the receivers of `plan` scan-only that would become holders, but have too little memory for the steps of the
+  // buckets. Discards the buckets instead if that holds for all.
+  void exclude_small_receivers(pb::RoundPlan& plan);
   // Makes exactly `receivers` the holders, with new buckets if the present ones cannot finish the sort. Returns their
   // pieces. No report may be awaited. Throws RefusedError if a new holder has too little memory.
   PieceTable prepare_round(WorkerList receivers);

@@ -1,7 +1,7 @@
 #include "coordinator/protection/parity_encoding.h"
 
 #include <future>
-#include <list>
+#include <map>
 
 #include "coordinator/health/protection.h"
 #include "coordinator/jobs/fake_job_context.h"
@@ -70,11 +70,18 @@ class ParityEncodingTest : public storage::StorageTest {
                                   .parity_service = worker.service.get()};
     if (spec.has_open_parity()) {
       layout_count_ = spec.open_parity().plan().layout_count();
-      HolderTask& holder = holders_.emplace_back();
+      holders_.erase(name);
+      HolderTask& holder = holders_[name];
       context.report_success = [&holder] { holder.opened.set_value(); };
       holder.task = worker::create_dataset_task(context, spec);
       holder.thread = std::jthread([&holder](const std::stop_token& stop) { holder.task->run(stop); });
       holder.opened.get_future().wait();
+      return;
+    }
+    if (spec.has_send_parity() && restarting_workers_.erase(name) > 0) {
+      report.set_state(pb::TaskReport::failed);
+      report.mutable_failure()->set_cause(pb::TaskFailure::transient);
+      report.mutable_failure()->set_is_loss(true);
       return;
     }
     const std::unique_ptr<worker::Task> task = worker::create_dataset_task(context, spec);
@@ -110,9 +117,11 @@ class ParityEncodingTest : public storage::StorageTest {
 
   FakeJobContext context_{kEncodingWorkerCount};
   std::map<std::string, Worker> workers_;
-  std::list<HolderTask> holders_;
+  std::map<std::string, HolderTask> holders_;
   pb::Manifest manifest_;
   std::uint32_t layout_count_ = 0;
+  // The next task of each that would send units is lost instead.
+  std::set<std::string> restarting_workers_;
 };
 
 TEST_F(ParityEncodingTest, StoredFilesAreSpreadOverTheRingsOfAllLayouts) {
@@ -136,6 +145,16 @@ TEST_F(ParityEncodingTest, StoredFilesAreSpreadOverTheRingsOfAllLayouts) {
 
   const pb::DataFile& file = manifest_.partitions(0).files(0);
   EXPECT_EQ(rebuild_file(file, *list_peers(index, file.id()).rbegin()), make_content(file.id()));
+}
+
+TEST_F(ParityEncodingTest, EachLostSenderEndsTheAttemptWithoutUsingItUp) {
+  restarting_workers_ = {"w10", "w12", "w14", "w16", "w3", "w5"};
+  encode_dataset();
+  EXPECT_EQ(context_.event_counts["parity_encoded"], 7);
+  // No sender repeats its units.
+  EXPECT_EQ(context_.executed_task_counts[pb::DatasetTaskSpec::kSendParity], kEncodingWorkerCount + 6);
+  const storage::ParityIndex index(std::make_shared<pb::Manifest>(manifest_));
+  EXPECT_EQ(Protection(index, context_.workers).get_dataset_tolerance(), 2);
 }
 
 }  // namespace

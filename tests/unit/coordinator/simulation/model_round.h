@@ -26,6 +26,8 @@ class ModelRound {
   void report_capacity();
   void take_sample();
   void check_peers();
+  // Sends the units of one of RoundSpec.pending_parity_files now and then. Returns whether no further one will be sent.
+  bool send_pending_parity();
 
   ModelMember member_;
   ModelScanner scanner_;
@@ -40,6 +42,7 @@ class ModelRound {
   std::vector<std::uint32_t> unreachable_indexes_;
   exchange::ExchangeStatus status_;
   double check_seconds_ = 0;
+  int pending_file_index_ = 0;
   std::optional<pb::RoundResult> result_;
 };
 

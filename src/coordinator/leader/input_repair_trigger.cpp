@@ -1,0 +1,107 @@
+#include "coordinator/leader/input_repair_trigger.h"
+
+#include <algorithm>
+
+#include "coordinator/tasks/needed_workers.h"
+#include "coordinator/tasks/worker_selection.h"
+#include "util/random_id.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+constexpr std::string_view kInputRepairIdPrefix = "input-repair-";
+
+}  // namespace
+
+bool is_input_repair(const JobRunner& job) {
+  return job.get_descriptor().restores_protection && job.get_job_id().starts_with(kInputRepairIdPrefix);
+}
+
+void InputRepairTrigger::handle_tick() {
+  if (cluster_.membership.is_awaiting_workers()) return;
+  std::erase_if(live_worker_counts_, [this](const auto& entry) { return queue_.find_job(entry.first) == nullptr; });
+  const auto& jobs = queue_.get_jobs();
+  const auto sort = std::ranges::find_if(
+      jobs, [](const auto& entry) { return entry.second->has_main_pool() && entry.second->get_request().has_sort(); });
+  if (sort != jobs.end()) check_sort(*sort->second);
+}
+
+std::vector<DatasetPin> InputRepairTrigger::list_degraded_inputs(const JobRunner& sort) const {
+  std::vector<DatasetPin> inputs;
+  for (const auto& [name, dataset_id] : sort.get_record().input_dataset_ids()) {
+    DatasetPin dataset = cluster_.datasets.find_by_id(dataset_id);
+    const DatasetCondition& condition = dataset->get_condition(cluster_.membership);
+    if (condition.health == pb::DatasetStatus::degraded && condition.is_repairable && condition.has_unreachable_replica)
+      inputs.push_back(std::move(dataset));
+  }
+  std::ranges::sort(inputs, {}, &Dataset::get_id);
+  return inputs;
+}
+
+JobRunner* InputRepairTrigger::find_repair(const std::vector<DatasetPin>& inputs) const {
+  for (const auto& [key, job] : queue_.get_jobs()) {
+    const auto& names = job->get_request().repair().datasets();
+    const auto is_named = [&](const DatasetPin& input) {
+      return std::ranges::count(names, input->get_header().name()) > 0;
+    };
+    if (!job->is_finished() && is_input_repair(*job) && std::ranges::any_of(inputs, is_named)) return job.get();
+  }
+  return nullptr;
+}
+
+void InputRepairTrigger::check_sort(JobRunner& sort) {
+  if (sort.is_lending_budget()) {
+    const auto has_loan = [&](const auto& entry) {
+      return sort.is_lending_budget_to(*entry.second) && entry.second->has_main_pool();
+    };
+    // The sort starts its round before the next request, also if the repair has been unable to start.
+    if (std::ranges::none_of(queue_.get_jobs(), has_loan)) sort.set_borrower("");
+    return;
+  }
+  sort.set_borrower("");
+  const std::vector<DatasetPin> inputs = list_degraded_inputs(sort);
+  if (inputs.empty()) {
+    live_worker_counts_.erase(sort.get_job_id());
+    return;
+  }
+  const bool is_urgent = std::ranges::any_of(
+      inputs, [this](const DatasetPin& input) { return input->get_condition(cluster_.membership).tolerance == 0; });
+  const std::size_t reserve_bytes = find_common_reserve_bytes(cluster_.membership.get_workers());
+  if (!is_urgent && reserve_bytes == 0) return;
+  JobRunner* repair = find_repair(inputs);
+  if (repair == nullptr) repair = submit_repair(sort, inputs);
+  if (repair == nullptr || !is_urgent || !repair->is_waiting_for_budget()) return;
+  interrupt_other_repair(inputs, repair->get_request().priority());
+  if (!repair->get_reserve_demand(reserve_bytes)) sort.set_borrower(repair->get_job_id());
+}
+
+JobRunner* InputRepairTrigger::submit_repair(const JobRunner& sort, const std::vector<DatasetPin>& inputs) {
+  const std::size_t live_count = list_live_workers(cluster_.membership.get_workers()).size();
+  const auto previous = live_worker_counts_.find(sort.get_job_id());
+  if ((previous != live_worker_counts_.end() && previous->second == live_count) ||
+      queue_.get_jobs().size() >= JobQueue::kMaxJobCount ||
+      sort.get_status().remaining_seconds() <= cluster_.term.options.repair_delay_seconds)
+    return nullptr;
+  live_worker_counts_[sort.get_job_id()] = live_count;
+  pb::JobRequest request;
+  request.set_job_id(fmt::format("{}{}", kInputRepairIdPrefix, format_id(cluster_.term.environment.generate_id())));
+  request.set_priority(sort.get_request().priority());
+  for (const DatasetPin& input : inputs) request.mutable_repair()->add_datasets(input->get_header().name());
+  const std::string key = queue_.submit_job(request);
+  cluster_.term.record_event(
+      key, "repair_triggered",
+      fmt::format("dataset_count={} are the input of the running job {}", inputs.size(), sort.get_requested_job_id()));
+  return queue_.find_job(key);
+}
+
+void InputRepairTrigger::interrupt_other_repair(const std::vector<DatasetPin>& inputs, std::int32_t priority) {
+  for (const auto& entry : queue_.get_jobs()) {
+    JobRunner& job = *entry.second;
+    const auto is_current = [&](const DatasetPin& input) { return job.is_repairing_dataset(input->get_id()); };
+    if (job.is_running() && job.get_descriptor().restores_protection && !job.needs_requeue() &&
+        job.get_request().priority() < priority && std::ranges::none_of(inputs, is_current))
+      job.request_requeue("repair_interrupted", "the input of a running sort goes first");
+  }
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,133 @@
+#include "coordinator/simulation/cluster_test.h"
+
+namespace pipesort::coordinator::simulation {
+namespace {
+
+// A sort with merge groups whose forecast exceeds the repair delay.
+class GroupedRecoveryTest : public ClusterTest {
+ protected:
+  static constexpr std::size_t kGroupedWorkerCount = 8;
+  static constexpr double kVerySlowDiskBytesPerSecond = 2e4;
+
+  GroupedRecoveryTest() : ClusterTest(make_short_timeouts(), kVerySlowDiskBytesPerSecond, kGroupedWorkerCount) {}
+
+  void submit_sort() {
+    pb::JobRequest generate = make_generate_request("input", 2 * kRecordCount, 0);
+    generate.mutable_generate()->set_parity(true);
+    ASSERT_EQ(cluster_.run_job(generate).state(), pb::JobStatus::succeeded);
+    pb::JobRequest request = make_sort_request("sort", "input", "output");
+    request.set_priority(3);
+    request.mutable_sort()->set_parity(true);
+    request.mutable_sort()->set_exchange_route(pb::ExchangeRoute::grouped);
+    get_leader().submit_job(request);
+  }
+
+  std::uint64_t count_events(const std::string& kind) { return get_counter(get_leader().get_job_status("sort"), kind); }
+
+  void wait_for_event(const std::string& kind, std::uint64_t count) {
+    cluster_.run_until("event " + kind, [&] { return count_events(kind) >= count; });
+  }
+
+  void wait_for_phase(const std::string& phase) {
+    cluster_.run_until("phase " + phase, [&] { return get_leader().get_job_status("sort").phase() == phase; });
+  }
+
+  // Stops the workers, and returns when the sort has planned its next round or waits for a repair.
+  void lose_workers(const std::vector<std::size_t>& indexes) {
+    const auto count_decisions = [this] { return count_events("recovery_round") + count_events("input_repair_wait"); };
+    const std::uint64_t decision_count = count_decisions();
+    for (const std::size_t index : indexes) cluster_.stop_worker(index);
+    cluster_.run_until("the sort has reacted", [&] { return count_decisions() > decision_count; });
+  }
+
+  std::vector<pb::JobStatus> list_input_repairs() {
+    std::vector<pb::JobStatus> repairs;
+    for (const pb::JobList list = get_leader().list_jobs(); const pb::JobStatus& status : list.jobs()) {
+      if (status.job_id().starts_with("input-repair-")) repairs.push_back(status);
+    }
+    return repairs;
+  }
+
+  pb::JobStatus expect_success() {
+    pb::JobStatus status = cluster_.wait_for_job("sort");
+    EXPECT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
+    return status;
+  }
+};
+
+TEST_F(GroupedRecoveryTest, FirstLossDoesNotStopTheSortForARepair) {
+  submit_sort();
+  lose_workers({0});
+  EXPECT_EQ(get_counter(expect_success(), "input_repair_wait"), 0);
+  EXPECT_THAT(list_input_repairs(), testing::IsEmpty());
+}
+
+TEST_F(GroupedRecoveryTest, RepairsOfTheInputLetTheSortOutlastFourLosses) {
+  submit_sort();
+  for (std::size_t index = 0; index < 4; ++index) {
+    lose_workers({index});
+    if (index % 2 == 0) continue;
+    EXPECT_EQ(count_events("input_repair_wait"), index / 2 + 1);
+    wait_for_event("recovery_round", count_events("recovery_round") + 1);
+  }
+  EXPECT_EQ(get_counter(expect_success(), "input_wait"), 0);
+  const std::vector<pb::JobStatus> repairs = list_input_repairs();
+  ASSERT_EQ(repairs.size(), 2);
+  for (const pb::JobStatus& repair : repairs) {
+    EXPECT_EQ(repair.state(), pb::JobStatus::succeeded) << repair.error().message();
+    EXPECT_EQ(repair.request().priority(), 3);
+  }
+}
+
+TEST_F(GroupedRecoveryTest, BucketsOutlastTheRepairOfTheInput) {
+  submit_sort();
+  wait_for_phase("merge");
+  lose_workers({0, 1});
+  const pb::JobStatus status = expect_success();
+  EXPECT_EQ(get_counter(status, "input_repair_wait"), 1);
+  EXPECT_EQ(get_counter(status, "merge_groups"), 1);
+  EXPECT_EQ(get_counter(status, "input_rebuilt"), 0);
+}
+
+TEST_F(GroupedRecoveryTest, FailoverDuringTheRepairOfTheInputRepeatsTheLoan) {
+  submit_sort();
+  wait_for_phase("merge");
+  lose_workers({0, 1});
+  cluster_.stop_leader(/*outage_seconds=*/1);
+  expect_success();
+  const std::vector<pb::JobStatus> repairs = list_input_repairs();
+  ASSERT_EQ(repairs.size(), 1);
+  EXPECT_EQ(repairs.front().state(), pb::JobStatus::succeeded);
+}
+
+TEST_F(GroupedRecoveryTest, CancelledRepairReturnsTheBudget) {
+  submit_sort();
+  wait_for_phase("merge");
+  lose_workers({0, 1});
+  get_leader().cancel_job(list_input_repairs().at(0).job_id());
+  EXPECT_GT(get_counter(expect_success(), "input_rebuilt"), 0);
+  EXPECT_EQ(list_input_repairs().size(), 1);
+}
+
+TEST_F(GroupedRecoveryTest, RepairInTheReserveStartsAtTheFirstLoss) {
+  cluster_.set_worker_memory(kReserveMemoryBytes / 3);
+  submit_sort();
+  lose_workers({0});
+  ASSERT_EQ(list_input_repairs().size(), 1);
+  EXPECT_GT(list_input_repairs().front().reserve_bytes(), 0);
+  EXPECT_EQ(get_counter(expect_success(), "input_repair_wait"), 0);
+}
+
+TEST_F(GroupedRecoveryTest, WorkerWithoutMemoryForTheStoredStepsGetsNoBuckets) {
+  submit_sort();
+  wait_for_phase("merge");
+  cluster_.get_worker(0).memory_bytes = 48 * kMiB;
+  cluster_.restart_worker(0);
+  const pb::JobStatus status = expect_success();
+  EXPECT_GT(get_counter(status, "holder_skipped"), 0);
+  EXPECT_EQ(get_counter(status, "buckets_discarded"), 0);
+  EXPECT_EQ(status.nodes(0).output_record_count(), 0);
+}
+
+}  // namespace
+}  // namespace pipesort::coordinator::simulation
