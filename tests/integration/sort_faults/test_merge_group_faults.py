@@ -7,6 +7,7 @@ import pytest
 from harness.network import Network
 from harness.records import assert_same_records, make_records_with_ties, sort_records
 from harness.small_disks import set_free_space, use_small_disks
+from harness.stored_files import set_repair_delay
 from harness.waiting import wait_until
 
 RECORDS = make_records_with_ties(1_600_000)
@@ -27,8 +28,10 @@ def submit_sort(cluster, *sort_options, protection="--parity", exchange="grouped
     cluster.run("sort", "input", "output", *arguments)
 
 
-def start_sort(start_cluster, *sort_options, protection="--parity", exchange="grouped", **cluster_options):
+def start_sort(start_cluster, *sort_options, protection="--parity", exchange="grouped", repair_delay=None, **cluster_options):
     cluster = start_cluster(**CLUSTER_OPTIONS | cluster_options)
+    if repair_delay:
+        set_repair_delay(cluster, repair_delay)
     submit_sort(cluster, *sort_options, protection=protection, exchange=exchange)
     return cluster
 
@@ -79,6 +82,29 @@ def test_loss_in_the_merge_costs_only_the_pieces_of_one_holder(start_cluster, fa
     assert 0 < list_distributed_fractions(status)[0] < 2 / WORKER_COUNT
     assert "buckets_discarded" not in status["counters"]
     assert cluster.list_datasets()["output"]["tolerated_loss_count"] == 2
+
+
+@pytest.mark.parametrize("sort_options", [[], ["--compress"]], ids=["plain", "compressed"])
+def test_parity_that_is_encoded_beside_the_merge_rebuilds_the_output(start_cluster, sort_options):
+    cluster = start_sort(start_cluster, *sort_options, repair_delay="1h")
+    wait_for_phase(cluster, "merge")
+    cluster.kill("worker", FAULTY_INDEX)
+    wait_for_event(cluster, "encoding_overlapped")
+    assert "parity_encoded" not in finish_sort(cluster)["counters"]
+    cluster.kill_workers_and_wait(2, 5)
+    assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
+
+
+def test_input_without_tolerance_is_repaired_beside_the_buckets(start_cluster):
+    cluster = start_sort(start_cluster, repair_delay="1s")
+    wait_for_fraction(cluster, "output_record_count", 0.02)
+    cluster.kill_workers_and_wait(1, 6)
+    wait_for_event(cluster, "input_repair_wait")
+    assert finish_sort(cluster)["counters"]["merge_groups"] == 1
+    repairs = [job for job in cluster.run_json("jobs")["jobs"] if job["job_id"].startswith("input-repair-")]
+    assert [job["state"] for job in repairs] == ["succeeded"]
+    cluster.kill_workers_and_wait(2, 5)
+    assert_same_records(cluster.get_bytes("input"), RECORDS)
 
 
 def test_loss_in_the_distribution_keeps_the_complete_pieces(start_cluster):

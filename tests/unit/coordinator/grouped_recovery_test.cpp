@@ -11,7 +11,7 @@ class GroupedRecoveryTest : public ClusterTest {
 
   GroupedRecoveryTest() : ClusterTest(make_short_timeouts(), kVerySlowDiskBytesPerSecond, kGroupedWorkerCount) {}
 
-  void submit_sort() {
+  void start_merge() {
     pb::JobRequest generate = make_generate_request("input", 2 * kRecordCount, 0);
     generate.mutable_generate()->set_parity(true);
     ASSERT_EQ(cluster_.run_job(generate).state(), pb::JobStatus::succeeded);
@@ -20,16 +20,13 @@ class GroupedRecoveryTest : public ClusterTest {
     request.mutable_sort()->set_parity(true);
     request.mutable_sort()->set_exchange_route(pb::ExchangeRoute::grouped);
     get_leader().submit_job(request);
+    cluster_.run_until("the merge starts", [&] { return get_leader().get_job_status("sort").phase() == "merge"; });
   }
 
   std::uint64_t count_events(const std::string& kind) { return get_counter(get_leader().get_job_status("sort"), kind); }
 
   void wait_for_event(const std::string& kind, std::uint64_t count) {
     cluster_.run_until("event " + kind, [&] { return count_events(kind) >= count; });
-  }
-
-  void wait_for_phase(const std::string& phase) {
-    cluster_.run_until("phase " + phase, [&] { return get_leader().get_job_status("sort").phase() == phase; });
   }
 
   // Stops the workers, and returns when the sort has planned its next round or waits for a repair.
@@ -56,14 +53,14 @@ class GroupedRecoveryTest : public ClusterTest {
 };
 
 TEST_F(GroupedRecoveryTest, FirstLossDoesNotStopTheSortForARepair) {
-  submit_sort();
+  start_merge();
   lose_workers({0});
   EXPECT_EQ(get_counter(expect_success(), "input_repair_wait"), 0);
   EXPECT_THAT(list_input_repairs(), testing::IsEmpty());
 }
 
 TEST_F(GroupedRecoveryTest, RepairsOfTheInputLetTheSortOutlastFourLosses) {
-  submit_sort();
+  start_merge();
   for (std::size_t index = 0; index < 4; ++index) {
     lose_workers({index});
     if (index % 2 == 0) continue;
@@ -80,8 +77,7 @@ TEST_F(GroupedRecoveryTest, RepairsOfTheInputLetTheSortOutlastFourLosses) {
 }
 
 TEST_F(GroupedRecoveryTest, BucketsOutlastTheRepairOfTheInput) {
-  submit_sort();
-  wait_for_phase("merge");
+  start_merge();
   lose_workers({0, 1});
   const pb::JobStatus status = expect_success();
   EXPECT_EQ(get_counter(status, "input_repair_wait"), 1);
@@ -90,8 +86,7 @@ TEST_F(GroupedRecoveryTest, BucketsOutlastTheRepairOfTheInput) {
 }
 
 TEST_F(GroupedRecoveryTest, FailoverDuringTheRepairOfTheInputRepeatsTheLoan) {
-  submit_sort();
-  wait_for_phase("merge");
+  start_merge();
   lose_workers({0, 1});
   cluster_.stop_leader(/*outage_seconds=*/1);
   expect_success();
@@ -101,8 +96,7 @@ TEST_F(GroupedRecoveryTest, FailoverDuringTheRepairOfTheInputRepeatsTheLoan) {
 }
 
 TEST_F(GroupedRecoveryTest, CancelledRepairReturnsTheBudget) {
-  submit_sort();
-  wait_for_phase("merge");
+  start_merge();
   lose_workers({0, 1});
   get_leader().cancel_job(list_input_repairs().at(0).job_id());
   EXPECT_GT(get_counter(expect_success(), "input_rebuilt"), 0);
@@ -111,7 +105,7 @@ TEST_F(GroupedRecoveryTest, CancelledRepairReturnsTheBudget) {
 
 TEST_F(GroupedRecoveryTest, RepairInTheReserveStartsAtTheFirstLoss) {
   cluster_.set_worker_memory(kReserveMemoryBytes / 3);
-  submit_sort();
+  start_merge();
   lose_workers({0});
   ASSERT_EQ(list_input_repairs().size(), 1);
   EXPECT_GT(list_input_repairs().front().reserve_bytes(), 0);
@@ -119,8 +113,7 @@ TEST_F(GroupedRecoveryTest, RepairInTheReserveStartsAtTheFirstLoss) {
 }
 
 TEST_F(GroupedRecoveryTest, WorkerWithoutMemoryForTheStoredStepsGetsNoBuckets) {
-  submit_sort();
-  wait_for_phase("merge");
+  start_merge();
   cluster_.get_worker(0).memory_bytes = 48 * kMiB;
   cluster_.restart_worker(0);
   const pb::JobStatus status = expect_success();
