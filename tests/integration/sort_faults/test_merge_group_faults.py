@@ -28,8 +28,8 @@ def submit_sort(cluster, *sort_options, protection="--parity", exchange="grouped
     cluster.run("sort", "input", "output", *arguments)
 
 
-def start_sort(start_cluster, *sort_options, protection="--parity", exchange="grouped", repair_delay=None, **cluster_options):
-    cluster = start_cluster(**CLUSTER_OPTIONS | cluster_options)
+def start_sort(start_cluster, *sort_options, protection="--parity", exchange="grouped", repair_delay=None, **options):
+    cluster = start_cluster(**CLUSTER_OPTIONS | options)
     if repair_delay:
         set_repair_delay(cluster, repair_delay)
     submit_sort(cluster, *sort_options, protection=protection, exchange=exchange)
