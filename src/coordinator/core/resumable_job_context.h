@@ -22,6 +22,10 @@ class ResumableJobContext : public virtual JobContext {
   // For a job without tasks. Gives up its memory budget and its place in the queue for one. It keeps its reserved
   // space.
   virtual void release_budget() = 0;
+  // For a job without tasks other than holders. Lets a repair of its input use the memory beside the buckets, if that
+  // repair is urgent and has no other. The job must then start no task while is_lending_budget() holds.
+  virtual bool try_lend_budget() = 0;
+  virtual bool is_lending_budget() const = 0;
   // For a job without tasks. Declares that it needs no placement before that of get_input(), so that the files which a
   // repair has replaced can be deleted.
   virtual void acknowledge_input_placement() = 0;

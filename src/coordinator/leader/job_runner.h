@@ -53,6 +53,9 @@ class JobRunner final : public ResumableJobContext, public ImportJobContext, pub
   // Starts or continues a job that is waiting for a budget. It gives the budget back if start() leaves it queued.
   // A job that starts must also fit beside `claimed_space`, which jobs ahead of it are waiting for.
   void grant_budget(const pb::MemoryBudget& budget, bool may_wait_for_space, const SpaceLedger& claimed_space);
+  // The job `borrower_id` gets the main pool at this job's next try_lend_budget(). An empty ID ends the loan.
+  void set_borrower(const std::string& borrower_id);
+  bool is_lending_budget_to(const JobRunner& job) const { return is_lending_ && borrower_id_ == job.get_job_id(); }
   JobWait get_wait() const { return wait_; }
   bool is_waiting_for_space() const { return wait_ == JobWait::kReservedSpace; }
   // See SpaceAdmission.
@@ -141,6 +144,8 @@ class JobRunner final : public ResumableJobContext, public ImportJobContext, pub
   void reserve_space(const SpaceRequirement& requirement) override;
   bool try_acquire_budget() override;
   void release_budget() override;
+  bool try_lend_budget() override;
+  bool is_lending_budget() const override { return is_lending_; }
   void acknowledge_input_placement() override { pins_.acknowledge_placements(); }
   TaskId start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) override;
   void add_task(TaskDefinition definition) override;
@@ -171,7 +176,9 @@ class JobRunner final : public ResumableJobContext, public ImportJobContext, pub
   };
 
   // The cluster's utilization is attributed to the job that has the main pool.
-  bool has_chart() const { return budget_.pool() == pb::MemoryBudget::main && !descriptor_.is_upload(); }
+  bool has_chart() const {
+    return budget_.pool() == pb::MemoryBudget::main && !descriptor_.is_upload() && !is_lending_;
+  }
   void set_budget(const pb::MemoryBudget& budget);
   void wait_for_budget(const std::string& phase);
   void set_wait(JobWait wait) {
@@ -203,6 +210,8 @@ class JobRunner final : public ResumableJobContext, public ImportJobContext, pub
   const OutcomeCallback on_outcome_;
   pb::MemoryBudget budget_;
   mutable std::optional<ReserveDemand> reserve_demand_;
+  std::string borrower_id_;
+  bool is_lending_ = false;
   JobWait wait_ = JobWait::kNone;
   // During JobWait::kBudget: the phase in which the job continues.
   std::string interrupted_phase_;

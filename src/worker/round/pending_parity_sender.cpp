@@ -35,6 +35,13 @@ plan::PipelineSettings reserve_pending_parity_memory(const pb::RoundSpec& spec, 
   return settings;
 }
 
+void add_pending_parity_bytes(const pb::RoundSpec& spec, std::span<double> disk_bytes) {
+  for (const pb::SendParityTask::File& entry : spec.pending_parity_files()) {
+    if (const std::uint32_t index = entry.file().replicas().at(0).disk_index(); index < disk_bytes.size())
+      disk_bytes[index] += static_cast<double>(get_parity_unit_bytes(spec) * entry.unit_indexes_size());
+  }
+}
+
 void PendingParitySender::run(const std::stop_token& stop) {
   // A member without the memory for an accumulator probably has peers without one.
   if (round_.settings.parity_row_count == 0) return;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <stop_token>
 
 #include "storage/parity/sender.h"
@@ -17,6 +18,9 @@ namespace pipesort::worker {
 // Returns `settings` with less memory for runs if the round has pending parity files, whose buffers borrow it.
 plan::PipelineSettings reserve_pending_parity_memory(const pb::RoundSpec& spec, std::size_t disk_count,
                                                      plan::PipelineSettings settings);
+
+// Adds what each disk has to read of the round's pending parity files to `disk_bytes`.
+void add_pending_parity_bytes(const pb::RoundSpec& spec, std::span<double> disk_bytes);
 
 // Reads the units of RoundSpec.pending_parity_files, and sends them to the accumulators of the round. The merge has
 // precedence on the disks and in the arena.

@@ -7,14 +7,19 @@
 #include "coordinator/sort/finished_output.h"
 #include "plan/groups/disk_shares.h"
 #include "plan/groups/merge_schedule.h"
+#include "plan/groups/planned_shares.h"
 #include "plan/parity_settings.h"
 #include "sort/partition/bucket_list.h"
+#include "util/median.h"
 
 namespace pipesort::coordinator {
 namespace {
 
 // A shorter delay is not worth further partitions.
 constexpr double kMinMovedSeconds = 2;
+// What one member that leaves the stored steps adds to the time for reading the buckets: a seek and a page for each
+// segment. That is about 1.5% with 64 GB of memory, and 6% with 120 MB; see journal/cost-of-a-loss.md.
+constexpr double kSplitReadFraction = 0.03;
 
 // Returns the unfinished parts of a group's buckets. `member_indexes` are its members.
 std::vector<plan::BucketPart> list_bucket_parts(const pb::SortProgress& progress, const UnfinishedRanges& unfinished,
@@ -74,6 +79,28 @@ std::size_t move_late_members_last(const pb::SortProgress& progress, std::vector
   return end != member_indexes.begin() ? end - member_indexes.begin() : member_indexes.size();
 }
 
+// Returns the relative shares of a group's members in its `parts`.
+std::vector<double> choose_merge_shares(std::span<const plan::BucketPart> parts,
+                                        std::span<const plan::MemberDisks> member_disks, double bytes_per_record,
+                                        double max_record_count) {
+  std::vector<plan::MemberShare> members(member_disks.size());
+  double total_bytes = 0;
+  for (const plan::BucketPart& part : parts) {
+    total_bytes += bytes_per_record * part.record_count;
+    if (part.preferred_index) members[*part.preferred_index].planned_bytes += bytes_per_record * part.record_count;
+  }
+  const std::vector<double> balanced_bytes =
+      plan::divide_by_disk_time(member_disks, total_bytes, bytes_per_record * max_record_count);
+  std::vector<double> read_seconds;
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    members[index].balanced_bytes = balanced_bytes[index];
+    members[index].bytes_per_second = member_disks[index].get_bytes_per_second();
+    for (const plan::DiskLoad& disk : member_disks[index].disks)
+      read_seconds.push_back(disk.bytes / disk.bytes_per_second);
+  }
+  return plan::keep_planned_shares(members, kSplitReadFraction * find_median(std::move(read_seconds)));
+}
+
 }  // namespace
 
 void select_merge_ranges(const SortParameters& parameters, const PieceTable& pieces,
@@ -96,12 +123,9 @@ void select_merge_ranges(const SortParameters& parameters, const PieceTable& pie
     std::vector<plan::BucketPart>& parts = parts_by_group.emplace_back(
         list_bucket_parts(progress, unfinished, pieces, group_index, member_indexes, keeps_partitions));
     if (parts.empty()) continue;
-    double record_count = 0;
-    for (const plan::BucketPart& part : parts) record_count += part.record_count;
     const std::vector<plan::MemberDisks> member_disks = select_elements(disks, member_indexes);
-    const std::vector<double> shares =
-        plan::divide_by_disk_time(member_disks, bytes_per_record * record_count,
-                                  bytes_per_record * static_cast<double>(round.max_output_record_count()));
+    const std::vector<double> shares = choose_merge_shares(parts, member_disks, bytes_per_record,
+                                                           static_cast<double>(round.max_output_record_count()));
     const double slowest_rate =
         std::ranges::min(member_disks, {}, &plan::MemberDisks::get_bytes_per_second).get_bytes_per_second();
     const double min_excess_count = keeps_partitions ? HUGE_VAL : kMinMovedSeconds * slowest_rate / bytes_per_record;
