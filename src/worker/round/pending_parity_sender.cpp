@@ -28,7 +28,7 @@ std::uint64_t get_parity_unit_bytes(const pb::RoundSpec& spec) {
 plan::PipelineSettings reserve_pending_parity_memory(const pb::RoundSpec& spec, std::size_t disk_count,
                                                      plan::PipelineSettings settings) {
   if (spec.pending_parity_files().empty()) return settings;
-  const std::size_t min_run_bytes = sort::get_min_run_store_bytes({spec.record_size(), spec.key()});
+  const std::size_t min_run_bytes = sort::get_min_run_store_bytes({spec.parity().record_size(), spec.key()});
   settings.run_memory_bytes -=
       std::min(kUnitBuffersPerDisk * disk_count * storage::get_read_capacity(get_parity_unit_bytes(spec)),
                subtract_saturating(settings.run_memory_bytes, min_run_bytes) / kRunBytesPerUnitBufferByte);
