@@ -104,6 +104,22 @@ void ModelRound::check_peers() {
   }
 }
 
+bool ModelRound::send_pending_parity() {
+  const pb::RoundSpec& spec = member_.spec;
+  if (pending_file_index_ == spec.pending_parity_files_size() || member_.machine.get_update().is_truncated())
+    return true;
+  if (!member_.world.choose_percent(30)) return false;
+  const pb::SendParityTask::File& entry = spec.pending_parity_files(pending_file_index_++);
+  const pb::DataFile& file = entry.file();
+  if (file.replicas(0).worker() != member_.worker.name || std::ranges::count(spec.finished_file_ids(), file.id()) == 0)
+    throw InvariantViolation("a pending parity file is not among the member's finished files");
+  if (!member_.worker.can_read(file.replicas(0).disk_index(), spec.output_dataset_id(), file.id())) return false;
+  send_parity_units(member_.world, member_.worker, resolve_parity_plan(spec), file,
+                    {entry.unit_indexes().begin(), entry.unit_indexes().end()});
+  ++member_.world.path_counts["pending_parity_sent"];
+  return false;
+}
+
 bool ModelRound::advance() {
   worker::RoundMachine& machine = member_.machine;
   scanner_.advance();
@@ -131,7 +147,7 @@ bool ModelRound::advance() {
   if (member_.has_running_merge && member_.arena->get_free_bytes() < member_.get_merge_bytes()) {
     throw InvariantViolation("a merge waits for memory that its scan holds, and the scan waits for the merges");
   }
-  if (result_ || !machine.has_result()) return has_changes;
+  if (result_ || !send_pending_parity() || !machine.has_result()) return has_changes;
   result_ = machine.get_result();
   if (piece_receiver_ && !member_.holder)
     member_.world.path_counts["scan_only_record"] += result_->scan_tally().record_count();
