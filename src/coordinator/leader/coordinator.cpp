@@ -10,6 +10,7 @@
 #include "coordinator/leader/drain_monitor.h"
 #include "coordinator/leader/expiry.h"
 #include "coordinator/leader/import_monitor.h"
+#include "coordinator/leader/input_repair_trigger.h"
 #include "coordinator/leader/job_identity.h"
 #include "coordinator/leader/job_queue.h"
 #include "coordinator/leader/removal_log.h"
@@ -132,6 +133,7 @@ struct Coordinator::State {
   RemovalLog removals;
   JobQueue queue;
   RepairTrigger repair_trigger;
+  InputRepairTrigger input_repair_trigger{cluster, queue};
   ImportMonitor import_monitor{cluster};
   DrainMonitor drain_monitor{cluster, queue};
   TicketTable tickets{term.environment};
@@ -174,6 +176,7 @@ void Coordinator::handle_tick() {
   state_->begin_input();
   apply_failure_timeouts(state_->cluster);
   state_->end_input();
+  state_->input_repair_trigger.handle_tick();
   state_->queue.handle_tick();
   state_->import_monitor.handle_tick();
   state_->slow_worker_prober.handle_tick();
