@@ -38,7 +38,7 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
       parity_(context, progress, members_, on_change) {}
 
 void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission,
-                            std::unique_ptr<GroupedRound> groups) {
+                            std::unique_ptr<GroupedRound> groups, TaskSpecs pending_parity) {
   groups_ = std::move(groups);
   plan_.set_round_id(context_.generate_id());
   plan_.set_predicted_scan_seconds(plan::get_scan_seconds(admission.model.prediction));
@@ -49,7 +49,7 @@ void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, 
   spec.set_skips_sample(sample_.is_usable(spec));
   parity_.plan_parity(parameters_.shape, spec);
   read_advisor_.update_advice();
-  tasks_.start(std::move(spec), groups_.get());
+  tasks_.start(std::move(spec), groups_.get(), std::move(pending_parity));
 }
 
 void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& report) {

@@ -23,9 +23,10 @@ class RoundController {
   RoundController(ResumableJobContext& context, const SortParameters& parameters, pb::SortProgress& progress,
                   JobSample& sample, BreakdownRecorder& breakdown, const std::function<void()>& on_change);
 
-  // Starts a plan that has no ranges yet. `groups` is null for a direct round.
+  // Starts a plan that has no ranges yet. `groups` is null for a direct round. `pending_parity` is from
+  // plan_pending_parity().
   void start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission,
-             std::unique_ptr<GroupedRound> groups);
+             std::unique_ptr<GroupedRound> groups, TaskSpecs pending_parity);
   // Takes over the tasks of a plan that an earlier leader has committed.
   void resume() { tasks_.resume(); }
   void handle_tick();

@@ -18,7 +18,8 @@ RoundTasks::RoundTasks(ResumableJobContext& context, const SortParameters& param
       advisor_(advisor),
       on_report_(std::move(on_report)) {}
 
-void RoundTasks::start(pb::RoundSpec spec, const GroupedRound* groups) {
+void RoundTasks::start(pb::RoundSpec spec, const GroupedRound* groups, TaskSpecs pending_parity) {
+  pending_parity_ = std::move(pending_parity);
   groups_ = groups;
   worker_outputs_ = list_worker_outputs(progress_);
   spec_.set_job_id(context_.get_job_id());
@@ -56,6 +57,7 @@ pb::TaskSpec& RoundTasks::build_spec(std::uint32_t index) {
   const WorkerOutput& output = worker_outputs_[members_.get_name(index)];
   spec.mutable_finished_file_ids()->Assign(output.finished_file_ids.begin(), output.finished_file_ids.end());
   spec.set_stripe_record_count(output.stripe_record_count);
+  *spec.mutable_pending_parity_files() = pending_parity_[members_.get_name(index)].send_parity().files();
   spec.clear_input_files();
   for (const int file_index : members_.get_file_indexes(index)) {
     pb::InputFile& file = *spec.add_input_files() =
