@@ -78,16 +78,9 @@ std::string format_deadline_outcome(const pb::JobStatus& status) {
 // Lists the phases of a sort in their order, and then the others. A predicted phase has no time before it begins, or if
 // it has passed during a failover.
 void add_phase_rows(const pb::JobStatus& status, std::vector<TableRow>& rows) {
-  const std::vector<std::string> order = {"queued",
-                                          "sample",
-                                          "exchange",
-                                          "merge",
-                                          "sync",
-                                          "waiting_for_input",
-                                          "recovery_sample",
-                                          "recovery_exchange",
-                                          "recovery_merge",
-                                          "recovery_sync"};
+  const std::vector<std::string> order = {
+      "queued",          "sample",          "exchange",          "merge",          "sync",         "waiting_for_input",
+      "repairing_input", "recovery_sample", "recovery_exchange", "recovery_merge", "recovery_sync"};
   const auto get_key = [&](const std::string& name) {
     return std::tuple(std::ranges::find(order, name) - order.begin(), name == "commit", name);
   };

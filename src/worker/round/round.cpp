@@ -6,6 +6,7 @@
 #include "storage/files/buffers.h"
 #include "storage/files/manifest_layout.h"
 #include "util/logging.h"
+#include "worker/round/pending_parity_sender.h"
 
 namespace pipesort::worker {
 namespace {
@@ -70,7 +71,8 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec, std::shared
             .kind = spec.kind(),
             .target_count = spec.kind() == pb::distribution_round ? spec.group().group_count() : peer_indexes.size(),
             .bucket_store_bytes = holder ? holder->get_memory_bytes() : 0},
-      settings(plan::choose_pipeline_settings(context.hardware, shape)),
+      settings(reserve_pending_parity_memory(spec, context.disks->get_disk_count(),
+                                             plan::choose_pipeline_settings(context.hardware, shape))),
       stripes(plan::choose_stripe_layout(settings, shape, spec.stripe_record_count())),
       input(*context.storage.store, spec),
       state({.machine = RoundMachine(

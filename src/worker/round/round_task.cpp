@@ -7,6 +7,7 @@
 #include "worker/peer_memory.h"
 #include "worker/round/bucket_sender.h"
 #include "worker/round/disk_monitor.h"
+#include "worker/round/pending_parity_sender.h"
 #include "worker/round/piece_receiver.h"
 #include "worker/round/range_builder.h"
 #include "worker/round/rebuild_server.h"
@@ -83,6 +84,7 @@ struct Pipeline {
     if (round.spec.kind() == pb::merge_round) {
       auto bucket_sender = std::make_unique<BucketSender>(round, exchange, stop);
       disk_read_bytes = bucket_sender->list_stored_bytes();
+      add_pending_parity_bytes(round.spec, disk_read_bytes);
       sender = std::move(bucket_sender);
     } else {
       sender = std::make_unique<Scanner>(round, exchange, stop);
@@ -140,6 +142,7 @@ class RoundTask final : public Task {
     if (update.is_truncated()) {
       pipeline_->exchange.close();
       pipeline_->sender->end_sending();
+      pending_parity_sender_.end_sending();
     }
   }
 
@@ -148,6 +151,7 @@ class RoundTask final : public Task {
     pb::RoundProgress& progress = *report.mutable_round_progress();
     if (pipeline_->builder) pipeline_->builder->fill_progress(progress);
     if (pipeline_->piece_receiver) pipeline_->piece_receiver->fill_progress(progress);
+    progress.set_work_bytes(progress.work_bytes() + pending_parity_sender_.get_read_bytes());
     round_.state.modify([&](RoundState& state) {
       state.machine.fill_progress(progress);
       progress.set_work_bytes(progress.work_bytes() + progress.reread_record_count() * round_.spec.record_size());
@@ -162,7 +166,10 @@ class RoundTask final : public Task {
   void build_result(const std::stop_token& stop) {
     sample_until_ranges_arrive(round_, stop, pipeline_->disk_read_bytes);
     if (pipeline_->builder) {
-      pipeline_->builder->build(stop);
+      ThreadGroup threads(stop);
+      if (!round_.spec.pending_parity_files().empty())
+        threads.spawn("pending-parity", std::bind_front(&PendingParitySender::run, &pending_parity_sender_));
+      threads.run_and_join(std::bind_front(&RangeBuilder::build, &*pipeline_->builder));
     } else {
       round_.has_run_store = true;
       pipeline_->piece_receiver->receive(stop);
@@ -178,6 +185,7 @@ class RoundTask final : public Task {
   }
 
   Round round_;
+  PendingParitySender pending_parity_sender_{round_};
   std::optional<RebuildServer> rebuild_server_;
   std::optional<Pipeline> pipeline_;
   std::atomic<bool> has_pipeline_ = false;
