@@ -125,6 +125,16 @@ add_executable(pipesort src/cli/commands/main.cpp)
 target_link_libraries(pipesort PRIVATE pipesort_cli)
 add_dependencies(pipesort check_layers)
 
+# Arrow's build has its own protobuf, so this program links nothing of pipesort.
+set(PIPESORT_ARROW_PREFIX "" CACHE PATH "The installation of Arrow and Parquet with which to build pipesort-parquet")
+if(PIPESORT_ARROW_PREFIX)
+  add_executable(pipesort-parquet src/parquet_helper/main.cpp src/parquet_helper/file_writer.cpp)
+  target_include_directories(pipesort-parquet SYSTEM PRIVATE ${PIPESORT_ARROW_PREFIX}/include)
+  target_link_directories(pipesort-parquet PRIVATE ${PIPESORT_ARROW_PREFIX}/lib)
+  target_link_libraries(pipesort-parquet PRIVATE parquet arrow Threads::Threads)
+  set_target_properties(pipesort-parquet PROPERTIES BUILD_RPATH_USE_ORIGIN ON)
+endif()
+
 file(GLOB power_loss_sources CONFIGURE_DEPENDS tests/unit/power_loss/*.cpp)
 add_executable(power_loss_test ${power_loss_sources} tests/unit/catalog/etcd_process.cpp)
 target_include_directories(power_loss_test PRIVATE tests/unit)

@@ -10,7 +10,7 @@ BUILD_UNIT_TESTS = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --ta
 RUN_INTEGRATION_TESTS = PIPESORT_BINARY="$(BINARY)" /usr/bin/python3 -m pytest --numprocesses $(TEST_JOB_COUNT) \
 	$(PYTEST_OPTIONS)
 
-.PHONY: build configure test test-all unit-test integration-test demo package clean
+.PHONY: build configure parquet test-tools test test-all unit-test integration-test demo package clean
 .NOTPARALLEL:
 
 build: configure
@@ -19,6 +19,15 @@ build: configure
 configure:
 	scripts/install-packages.sh build
 	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
+
+# These two need micromamba. Without them, the format parquet is refused, and the tests that need them are skipped.
+parquet:
+	scripts/install-conda-packages.sh $(BUILD_DIRECTORY) arrow
+	$(MAKE) configure CMAKE_OPTIONS="$(CMAKE_OPTIONS) -DPIPESORT_ARROW_PREFIX=$(BUILD_DIRECTORY)/arrow"
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target pipesort-parquet
+
+test-tools:
+	scripts/install-conda-packages.sh $(BUILD_DIRECTORY) arrow parquet-readers seaweedfs
 
 # All unit tests, with a tenth of the simulated fault histories, and the integration tests that are marked "core".
 test: export PIPESORT_SIMULATION_SEED_COUNT = 1000

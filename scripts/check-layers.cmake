@@ -3,7 +3,7 @@
 cmake_minimum_required(VERSION 3.25)
 
 set(directories
-  util util/concurrency io io/disk record record/frames record/schema record/formats record/query
+  util util/concurrency io io/disk record record/frames record/schema record/parquet record/formats record/query
   sort/partition sort/runs sort/buckets sort/merge sort/file
   net/security net/transport net/rpc net/s3 exchange
   storage/files storage storage/parity storage/partition plan/ranges plan/load plan/groups plan catalog
@@ -11,7 +11,7 @@ set(directories
   coordinator/store coordinator/health coordinator/core coordinator/tasks coordinator/protection coordinator/jobs
   coordinator/sort coordinator/sort/groups coordinator/sort/forecast coordinator/sort/breakdown
   coordinator/sort/control coordinator/leader coordinator/server
-  client client/mount cli cli/local_cluster cli/commands)
+  client client/mount cli cli/local_cluster cli/commands parquet_helper)
 
 # The C functions that take a path or need a file. Sockets and event descriptors may use read() and write().
 string(JOIN "|" functions
@@ -28,7 +28,7 @@ foreach(path ${paths})
   if(index EQUAL -1)
     message(SEND_ERROR "src/${directory} is not listed in ${CMAKE_CURRENT_LIST_FILE}")
   endif()
-  string(REGEX MATCH "^[a-z]+" layer ${path})
+  string(REGEX MATCH "^[a-z_]+" layer ${path})
   file(STRINGS ${root}/${path} lines REGEX "^(#include \"|namespace pipesort {)")
   foreach(line IN LISTS lines)
     if(line MATCHES "^#include \"(.*)/")

@@ -20,7 +20,8 @@ constexpr std::size_t kConversionMemoryDivisor = 8;
 }  // namespace
 
 void SortFileFormats::declare(Command command, sort::FileSortOptions& options) {
-  command.add_option("--format", "FORMAT", "records or csv, of INPUT and OUTPUT (default: by each file's extension)",
+  command.add_option("--format", "FORMAT",
+                     "records, csv or parquet, of INPUT and OUTPUT (default: by each file's extension)",
                      options.conversion.decoding.format, record::parse_file_format);
   add_decompress_option(command, options.conversion.decoding.compression);
 }
@@ -73,6 +74,7 @@ void SortFileFormats::prepare_output(const pb::Schema& schema) {
   }
   if (sink.encoding.is_plain() && !create_row_sink_) return;
   sink.thread_count = choose_thread_count(record::estimate_sink_memory(sink) / 2);
+  sink.sort_fields = record::list_sort_fields(schema, options_.key);
   // Refuses the format before the sort.
   record::create_file_sink(sink, output_schema, {});
   options_.conversion.memory_bytes += record::estimate_sink_memory(sink) + sort::EncodedOutput::kBufferBytes + 2 * kMiB;

@@ -73,9 +73,12 @@ class OutputStages {
       : encoding_(options.encoding) {
     const pb::Schema schema = record::get_schema(header);
     if (record::RecordFilter::is_needed(options.filter)) filter_.emplace(options.filter, schema, header.key());
-    format_sink_ = record::create_file_sink(
-        {encoding_, options.is_for_spreadsheet, std::min(get_cpu_count(), kMaxFormatThreadCount)},
-        filter_ ? filter_->get_output_schema() : schema, std::move(write_bytes));
+    record::FileSinkOptions sink{encoding_, options.is_for_spreadsheet,
+                                 std::min(get_cpu_count(), kMaxFormatThreadCount)};
+    if (!options.key_lines)
+      sink.sort_fields = record::list_sort_fields(schema, record::convert_key_fields(header.key()));
+    format_sink_ =
+        record::create_file_sink(sink, filter_ ? filter_->get_output_schema() : schema, std::move(write_bytes));
     if (!filter_) return;
     filtered_sink_.emplace(*filter_, *format_sink_,
                            std::bind_front(describe_record, std::cref(header), selects_all_records(options)));

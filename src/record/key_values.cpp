@@ -46,9 +46,7 @@ int compare_integers(KeyType type, std::string_view left, std::string_view right
 
 // The write_*_digits() functions return the number of digits, and set `is_negative`.
 std::size_t write_integer_digits(KeyType type, std::string_view value, char* digits, bool& is_negative) {
-  Uint128 bits = 0;
-  for (std::size_t rank = 0; rank < value.size(); ++rank)
-    bits = bits * 256 + static_cast<Uint128>(get_integer_byte(type, value, rank));
+  Uint128 bits = read_integer(type, value);
   is_negative = get_integer_byte(type, value, 0) < 0;
   if (is_negative) bits = -bits;
   char* const limit = digits + kMaxDecimalFieldLength;
@@ -254,6 +252,13 @@ int compare_decimals(const Decimal& left, const Decimal& right) {
   if (order == 0) order = compare_characters(left.integer, right.integer);
   if (order == 0) order = compare_characters(left.fraction, right.fraction);
   return apply_signs(left.is_negative, right.is_negative, order, [&] { return left.is_zero(); });
+}
+
+Uint128 read_integer(KeyType type, std::string_view value) {
+  Uint128 bits = 0;
+  for (std::size_t rank = 0; rank < value.size(); ++rank)
+    bits = bits * 256 + static_cast<Uint128>(get_integer_byte(type, value, rank));
+  return bits;
 }
 
 Decimal read_decimal(KeyType type, std::string_view value, int scale, DigitBuffer& buffer) {

@@ -6,6 +6,7 @@
 #include "record/key_field.h"
 #include "util/buffer.h"
 #include "util/error.h"
+#include "util/numeric.h"
 
 // The values of key fields, for the proof and for lookups. This code reads the raw bytes of a field, and shares nothing
 // with the sorter's encoding, so that a defect there cannot hide itself. docs/keys.md defines the types.
@@ -32,6 +33,9 @@ using DigitBuffer = std::array<char, 2 * kMaxScale + 2 * kMaxDecimalFieldLength 
 
 // Parses a value of the type decimal, of any length. The result points into `text`.
 Decimal parse_decimal(std::string_view text);
+
+// Returns the value of an integer field, in two's complement.
+Uint128 read_integer(KeyType type, std::string_view value);
 
 // Returns the value of an integer, packed or zoned field, divided by 10^scale, with its digits in `buffer`. A field of
 // the type decimal has its own point, so it is only parsed.

@@ -103,8 +103,8 @@ void add_get_command(Context& context, Command root) {
                      "Only the keys in this file, or - for stdin: one on each line, with tabs between fields",
                      options->key_lines, read_keys_file);
   add_filter_options(command, options->filter);
-  command.add_option("--format", "FORMAT", "records or csv (default: by the extension of FILE)", arguments->format,
-                     record::parse_file_format);
+  command.add_option("--format", "FORMAT", "records, csv or parquet (default: by the extension of FILE)",
+                     arguments->format, record::parse_file_format);
   command.add_flag("--spreadsheet", "CSV in which a spreadsheet keeps long numbers and formulas as text",
                    options->is_for_spreadsheet);
   arguments->schema.declare(command, " (default: that of the dataset)");

@@ -54,7 +54,7 @@ void add_export_command(Context& context, Command root) {
       .require();
   command.add_flag("--replace", "Replace an earlier export, once the new one is written",
                    [&request] { request.set_replace(true); });
-  command.add_option("--format", "FORMAT", "records or csv (default: records)",
+  command.add_option("--format", "FORMAT", "records, csv or parquet (default: records)",
                      [&request](const std::string& value) { request.set_format(record::parse_file_format(value)); });
   command.add_option("--compression", "NAME", "gzip or zstd (default: none)", [&request](const std::string& value) {
     request.set_compression(record::parse_compression(value));

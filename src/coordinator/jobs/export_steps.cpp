@@ -1,7 +1,7 @@
 #include "coordinator/jobs/export_steps.h"
 
 #include "coordinator/jobs/sections.h"
-#include "record/formats/file_sink.h"
+#include "record/formats/file_encoding.h"
 #include "record/schema/schema.h"
 
 namespace pipesort::coordinator {
@@ -28,7 +28,6 @@ void validate_export_encoding(const pb::ExportRequest& request, const pb::Datase
     throw InvalidInputError("format={} needs fields, but dataset {} was created without --schema",
                             pb::FileFormat_Name(encoding.format), header.name());
   }
-  record::create_file_sink({.encoding = {encoding.format}}, schema, [](Bytes) {});
 }
 
 void set_export_encoding(const pb::ExportRequest& request, const pb::DatasetHeader& header, pb::ExportTask& task) {
@@ -36,6 +35,7 @@ void set_export_encoding(const pb::ExportRequest& request, const pb::DatasetHead
   if (encoding.is_plain()) return;
   *task.mutable_encoding() = encoding.to_message();
   *task.mutable_schema() = record::get_schema(header);
+  *task.mutable_key() = header.key();
 }
 
 bool has_requested_encoding(const pb::ExportMarker& marker, const pb::ExportRequest& request) {

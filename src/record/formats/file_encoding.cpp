@@ -54,6 +54,10 @@ FileEncoding choose_input_encoding(std::string_view name, pb::FileFormat format,
 }
 
 void refuse_other_compression(std::string_view name) {
+  if (const FileEncoding encoding = choose_file_encoding(name);
+      encoding.format == pb::parquet && encoding.compression != pb::uncompressed) {
+    throw InvalidInputError("{}: a Parquet file compresses its pages, so its name cannot end in .gz or .zst", name);
+  }
   for (const std::string_view extension :
        {".7z", ".br", ".bz2", ".deflate", ".lz4", ".lzma", ".lzo", ".snappy", ".tgz", ".xz", ".zip"}) {
     if (std::string_view stem = name; !try_remove_extension(stem, extension)) continue;
@@ -64,14 +68,15 @@ void refuse_other_compression(std::string_view name) {
 
 std::string get_file_extensions(const FileEncoding& encoding) {
   std::string extensions = encoding.format == pb::records ? "" : "." + pb::FileFormat_Name(encoding.format);
-  if (encoding.compression != pb::uncompressed) extensions += encoding.compression == pb::gzip ? ".gz" : ".zst";
+  if (encoding.compression != pb::uncompressed && encoding.format != pb::parquet)
+    extensions += encoding.compression == pb::gzip ? ".gz" : ".zst";
   return extensions;
 }
 
 pb::FileFormat parse_file_format(const std::string& text) {
   pb::FileFormat format = pb::by_extension;
   if (pb::FileFormat_Parse(text, &format) && format != pb::by_extension) return format;
-  throw InvalidInputError("invalid format {:?}: expected records or csv", text);
+  throw InvalidInputError("invalid format {:?}: expected records, csv or parquet", text);
 }
 
 pb::Compression parse_compression(const std::string& text) {

@@ -1,7 +1,8 @@
 #include "record/formats/file_sink.h"
 
 #include "record/formats/compressor.h"
-#include "util/error.h"
+#include "record/parquet/column_formatter.h"
+#include "record/parquet/helper_process.h"
 
 namespace pipesort::record {
 namespace {
@@ -23,20 +24,37 @@ class ChainedSink final : public RecordSink {
   const std::unique_ptr<RecordSink> first_;
 };
 
+constexpr std::size_t kRowGroupBytes = 16 * kMiB;
+// The helper's libraries, a row group that does not compress, and the open pages.
+constexpr std::size_t kParquetHelperBytes = 32 * kMiB + kRowGroupBytes;
+
+std::unique_ptr<RecordSink> create_parquet_sink(const FileSinkOptions& options, const pb::Schema& schema,
+                                                ByteSink write_bytes) {
+  require_fields(schema, "Parquet");
+  parquet_protocol::FileHeader header{.thread_count = static_cast<std::uint32_t>(options.thread_count),
+                                      .row_group_bytes = kRowGroupBytes};
+  if (options.encoding.compression == pb::gzip) header.codec = parquet_protocol::Codec::kGzip;
+  if (options.encoding.compression == pb::zstd) header.codec = parquet_protocol::Codec::kZstd;
+  const auto create_formatter = [&](ByteSink write_columns) {
+    return create_formatting_sink(std::make_unique<ColumnFormatter>(schema, options.sort_fields, header),
+                                  schema.record_size(), options.thread_count, std::move(write_columns));
+  };
+  return chain_sinks(create_formatter, create_process_sink(find_parquet_helper(), "write", std::move(write_bytes)));
+}
+
 }  // namespace
 
 std::size_t estimate_sink_memory(const FileSinkOptions& options) {
   constexpr std::size_t kStageBytesPerThread = 4 * kMiB;
   const std::size_t stage_count =
       (options.encoding.format == pb::records ? 0 : 1) + (options.encoding.compression == pb::uncompressed ? 0 : 1);
-  return stage_count * (options.thread_count + 1) * kStageBytesPerThread;
+  return stage_count * (options.thread_count + 1) * kStageBytesPerThread +
+         (options.encoding.format == pb::parquet ? kParquetHelperBytes : 0);
 }
 
 std::unique_ptr<RecordSink> create_file_sink(const FileSinkOptions& options, const pb::Schema& schema,
                                              ByteSink write_bytes) {
-  if (options.encoding.format == pb::parquet) {
-    throw InvalidInputError("the format parquet cannot be written; use csv or records");
-  }
+  if (options.encoding.format == pb::parquet) return create_parquet_sink(options, schema, std::move(write_bytes));
   OutputFormat format = OutputFormat::kRecords;
   if (options.encoding.format == pb::csv)
     format = options.is_for_spreadsheet ? OutputFormat::kSpreadsheetCsv : OutputFormat::kCsv;

@@ -4,6 +4,7 @@
 
 #include "record/formats/file_encoding.h"
 #include "record/schema/record_sink.h"
+#include "record/schema/schema.h"
 #include "util/numeric.h"
 
 namespace pipesort::record {
@@ -14,14 +15,16 @@ struct FileSinkOptions {
   bool is_for_spreadsheet = false;
   // For the format, and as many for the compression.
   std::size_t thread_count = 1;
+  // The order of the records, if known. Only Parquet stores it.
+  std::vector<SortField> sort_fields;
 };
 
 // Returns about the heap memory of such a sink, for records of usual sizes.
 std::size_t estimate_sink_memory(const FileSinkOptions& options);
 
 // Returns the sink that turns records of `schema` into the bytes of a user's file. gzip has one member, and zstd one
-// frame with a checksum, so that any reader notices a truncation. Throws InvalidInputError if the format cannot be
-// written, or needs fields that the schema lacks.
+// frame with a checksum, so that any reader notices a truncation. Parquet compresses its pages instead. Throws
+// InvalidInputError if the format cannot be written, or needs fields that the schema lacks.
 std::unique_ptr<RecordSink> create_file_sink(const FileSinkOptions& options, const pb::Schema& schema,
                                              ByteSink write_bytes);
 

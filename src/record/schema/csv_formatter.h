@@ -6,21 +6,20 @@
 #include <vector>
 
 #include "proto/schema.pb.h"
+#include "record/schema/record_sink.h"
 #include "record/schema/text_encoding.h"
 #include "util/buffer.h"
 
 namespace pipesort::record {
 
 // Prints records as rows of CSV in UTF-8, with a column for each field that is not an overlay. Immutable.
-class CsvFormatter {
+class CsvFormatter final : public RowFormatter {
  public:
   // With `is_for_spreadsheet`, each value that a spreadsheet would change or evaluate is written as the formula ="...".
   CsvFormatter(pb::Schema schema, bool is_for_spreadsheet);
 
-  std::string format_header() const;
-
-  // Throws InvalidKeyError for a value that is invalid, but not blank. The first record has `first_ordinal`.
-  std::string format_rows(Bytes records, std::uint64_t first_ordinal) const;
+  std::string format_header() const override;
+  std::string format_rows(Bytes records, std::uint64_t first_ordinal) const override;
 
  private:
   struct Column {

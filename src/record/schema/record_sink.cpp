@@ -11,7 +11,7 @@
 namespace pipesort::record {
 namespace {
 
-constexpr std::size_t kCsvBatchBytes = kMiB;
+constexpr std::size_t kFormatBatchBytes = kMiB;
 
 class PlainRecordSink final : public RecordSink {
  public:
@@ -24,18 +24,18 @@ class PlainRecordSink final : public RecordSink {
   const ByteSink write_bytes_;
 };
 
-// Formats batches in parallel, and writes their rows in order.
-class CsvSink final : public RecordSink {
+class FormattingSink final : public RecordSink {
  public:
-  CsvSink(const pb::Schema& schema, bool is_for_spreadsheet, std::size_t thread_count, ByteSink write_bytes)
-      : formatter_(schema, is_for_spreadsheet),
-        record_size_(schema.record_size()),
+  FormattingSink(std::unique_ptr<const RowFormatter> formatter, std::size_t record_size, std::size_t thread_count,
+                 ByteSink write_bytes)
+      : formatter_(std::move(formatter)),
+        record_size_(record_size),
         thread_count_(thread_count),
         write_bytes_(std::move(write_bytes)),
-        header_(formatter_.format_header()) {}
+        header_(formatter_->format_header()) {}
 
   void write(Bytes records) override {
-    const std::size_t batch_bytes = round_up(kCsvBatchBytes, record_size_);
+    const std::size_t batch_bytes = round_up(kFormatBatchBytes, record_size_);
     while (!records.empty()) {
       const Bytes part = records.first(std::min(records.size(), batch_bytes - batch_.size()));
       batch_.reserve(batch_bytes);
@@ -55,7 +55,7 @@ class CsvSink final : public RecordSink {
   void start_batch(std::launch policy) {
     const std::uint64_t first_ordinal = std::exchange(record_count_, record_count_ + batch_.size() / record_size_);
     rows_.push_back(std::async(policy, [this, first_ordinal, batch = std::exchange(batch_, {})] {
-      return formatter_.format_rows(batch, first_ordinal);
+      return formatter_->format_rows(batch, first_ordinal);
     }));
   }
 
@@ -65,7 +65,7 @@ class CsvSink final : public RecordSink {
     write_bytes_(std::as_bytes(std::span(rows)));
   }
 
-  const CsvFormatter formatter_;
+  const std::unique_ptr<const RowFormatter> formatter_;
   const std::size_t record_size_;
   const std::size_t thread_count_;
   const ByteSink write_bytes_;
@@ -79,16 +79,25 @@ class CsvSink final : public RecordSink {
 
 }  // namespace
 
+std::unique_ptr<RecordSink> create_formatting_sink(std::unique_ptr<const RowFormatter> formatter,
+                                                   std::size_t record_size, std::size_t thread_count,
+                                                   ByteSink write_bytes) {
+  return std::make_unique<FormattingSink>(std::move(formatter), record_size, thread_count, std::move(write_bytes));
+}
+
+void require_fields(const pb::Schema& schema, std::string_view format_name) {
+  if (!schema.fields().empty()) return;
+  throw InvalidInputError(
+      "{} needs fields, but the records have no schema; pass --schema or --fields, or --format records for their bytes",
+      format_name);
+}
+
 std::unique_ptr<RecordSink> create_record_sink(OutputFormat format, const pb::Schema& schema, std::size_t thread_count,
                                                ByteSink write_bytes) {
   if (format == OutputFormat::kRecords) return std::make_unique<PlainRecordSink>(std::move(write_bytes));
-  if (schema.fields().empty()) {
-    throw InvalidInputError(
-        "CSV needs fields, but the records have no schema; pass --schema or --fields, or --format records for their "
-        "bytes");
-  }
-  return std::make_unique<CsvSink>(schema, format == OutputFormat::kSpreadsheetCsv, thread_count,
-                                   std::move(write_bytes));
+  require_fields(schema, "CSV");
+  return create_formatting_sink(std::make_unique<CsvFormatter>(schema, format == OutputFormat::kSpreadsheetCsv),
+                                schema.record_size(), thread_count, std::move(write_bytes));
 }
 
 }  // namespace pipesort::record

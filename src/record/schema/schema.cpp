@@ -258,4 +258,18 @@ const pb::SchemaField* find_named_field(const pb::Schema& schema, const pb::KeyF
   return field != nullptr && has_same_position(*field, key_field) ? field : nullptr;
 }
 
+std::vector<SortField> list_sort_fields(const pb::Schema& schema, std::span<const KeyField> key) {
+  std::vector<SortField> sort_fields;
+  for (const KeyField& key_field : key) {
+    const KeyField ascending{.offset = key_field.offset, .length = key_field.length, .type = key_field.type};
+    const auto field = std::ranges::find_if(schema.fields(), [&](const pb::SchemaField& candidate) {
+      return !candidate.overlay() && candidate.type() != pb::SchemaField::zoned_leading &&
+             get_key_field(candidate) == ascending;
+    });
+    if (field == schema.fields().end()) break;
+    sort_fields.push_back({field->name(), key_field.descending});
+  }
+  return sort_fields;
+}
+
 }  // namespace pipesort::record

@@ -69,4 +69,12 @@ KeyFieldMessages resolve_key_names(const pb::Schema& schema, KeyFieldMessages ke
 // Returns the field of `schema` that the resolved `key_field` names, or null if it has none with these bytes and type.
 const pb::SchemaField* find_named_field(const pb::Schema& schema, const pb::KeyField& key_field);
 
+struct SortField {
+  std::string name;
+  bool descending = false;
+};
+
+// Returns the fields of `schema` that have the bytes and the types of the first fields of `key`, as far as it has such.
+std::vector<SortField> list_sort_fields(const pb::Schema& schema, std::span<const KeyField> key);
+
 }  // namespace pipesort::record

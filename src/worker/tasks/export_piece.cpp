@@ -33,9 +33,15 @@ PieceEncoder::PieceEncoder(TaskRun& run, const Limits& limits, const std::stop_t
     : run_(run),
       task_(run.get_spec().export_()),
       options_{.encoding = get_task_encoding(task_),
-               .thread_count = std::max<std::size_t>(limits.max_thread_count, 1)} {
+               .thread_count = std::max<std::size_t>(limits.max_thread_count, 1),
+               .sort_fields = record::list_sort_fields(task_.schema(), record::convert_key_fields(task_.key()))} {
   while (options_.thread_count > 1 && record::estimate_sink_memory(options_) > limits.max_heap_bytes)
     --options_.thread_count;
+  // The helper program cannot do with less.
+  if (options_.encoding.format == pb::parquet && record::estimate_sink_memory(options_) > limits.max_heap_bytes) {
+    throw RefusedError("memory={} bytes is too small to write Parquet; set it to at least 256MiB",
+                       run.get_context().hardware.memory_bytes());
+  }
   const std::size_t heap_bytes = std::min(record::estimate_sink_memory(options_), limits.max_heap_bytes);
   if (heap_bytes > 0) withheld_ = run.get_context().storage.arena->withhold(heap_bytes, stop);
 }

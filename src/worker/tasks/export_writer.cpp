@@ -73,8 +73,19 @@ void write_piece(TaskRun& run, const PieceEncoder& encoder, std::size_t reader_b
   run.add_result(result);
 }
 
+// Joins the queues of several disks if the memory does not suffice for an encoder for each.
+DiskQueues<Piece*> limit_queue_count(const TaskRun& run, const DiskQueues<Piece*>& disk_queues) {
+  const std::size_t max_count = std::max<std::size_t>(
+      1, run.get_stream_memory_bytes(1, SIZE_MAX) / 3 * 2 / (estimate_encoder_memory(run.get_spec().export_()) + 1));
+  DiskQueues<Piece*> queues;
+  for (std::size_t rank = 0; const auto& [disk_index, pieces] : disk_queues)
+    std::ranges::copy(pieces, std::back_inserter(queues[rank++ % max_count]));
+  return queues;
+}
+
 // Clears the destination of each piece that has been written.
-void write_pieces(TaskRun& run, const DiskQueues<Piece*>& queues, const std::stop_token& stop) {
+void write_pieces(TaskRun& run, const DiskQueues<Piece*>& disk_queues, const std::stop_token& stop) {
+  const DiskQueues<Piece*> queues = limit_queue_count(run, disk_queues);
   process_disk_queues(queues, stop, [&](const std::vector<Piece*>& pieces, const std::stop_token& queue_stop) {
     const std::size_t stream_bytes = run.get_stream_memory_bytes(queues.size(), SIZE_MAX);
     const std::size_t thread_count = run.get_context().hardware.thread_count() / queues.size();

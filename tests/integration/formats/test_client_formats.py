@@ -63,7 +63,7 @@ def test_other_extensions_are_refused(cluster, tmp_path, name):
     plain = write_file(tmp_path / "plain", RECORDS)
     readers = [["put", "x", path], ["sort-file", path, "-"]]
     for arguments in [*readers, ["sort-file", plain, output], ["get", "input", output]]:
-        assert path.suffix[1:] in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
+        assert path.suffix[1:] in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr.lower()
     assert not output.exists()
 
 

@@ -124,7 +124,7 @@ def reserve_ports(count):
 def run_seaweedfs(log_directory):
     """Yields the Bucket of a new server, which listens only on loopback and sends no telemetry."""
     if not WEED.exists():
-        pytest.skip(f"{WEED} is missing; scripts/install-seaweedfs.sh installs it")
+        pytest.skip(f"{WEED} is missing; make test-tools installs it")
     with ExitStack() as stack:
         directory = stack.enter_context(use_memory_directory(log_directory))
         (directory / "data").mkdir()
