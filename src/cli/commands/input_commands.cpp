@@ -107,6 +107,8 @@ void add_import_command(Context& context, Command root) {
   add_layout_options(command, std::bind_front(&pb::ImportRequest::set_header_bytes, &request),
                      std::bind_front(&pb::ImportRequest::set_trailer_bytes, &request),
                      std::bind_front(&pb::ImportRequest::set_record_format, &request));
+  command.add_option("--format", "FORMAT", kInputFormatHelp,
+                     [&request](const std::string& value) { request.set_format(record::parse_file_format(value)); });
   const Option shared = command.add_flag("--shared", "All workers see the same files, and divide them",
                                          [&request] { request.set_mode(pb::ImportRequest::shared); });
   command

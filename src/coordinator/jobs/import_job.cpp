@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/jobs/conversion.h"
 #include "coordinator/jobs/copied_sources.h"
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/import_layout.h"
@@ -11,6 +12,7 @@
 #include "coordinator/protection/encoding_tasks.h"
 #include "coordinator/protection/pre_commit.h"
 #include "coordinator/tasks/worker_selection.h"
+#include "record/formats/record_source.h"
 #include "record/schema/schema.h"
 #include "record/sort_key.h"
 #include "storage/input_selection.h"
@@ -29,6 +31,7 @@ class ImportJob final : public Job {
         tasks_(context),
         pre_commit_(context),
         ingest_(context),
+        conversion_(context, request_),
         retries_(context) {
     if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
     if (request_.has_schema()) record::validate_schema(request_.schema(), request_.record_size());
@@ -43,6 +46,8 @@ class ImportJob final : public Job {
     if (!pb::RecordFormat_IsValid(request_.record_format())) {
       throw InvalidInputError("import has unknown record_format={}", static_cast<int>(request_.record_format()));
     }
+    if (!pb::FileFormat_IsValid(request_.format()))
+      throw InvalidInputError("import has unknown format={}", static_cast<int>(request_.format()));
   }
 
   void start() override { context_.may_keep_output() ? start_check() : start_without_output(); }
@@ -63,10 +68,17 @@ class ImportJob final : public Job {
     status.set_record_size(request_.record_size());
     status.set_record_count(record_count_);
     *status.mutable_skipped() = skipped_;
+    if (!conversion_.has_started()) return;
+    status.set_progress(conversion_.get_progress());
+    fill_dataset_status(conversion_.get_header(), status);
   }
 
  private:
   bool is_shared() const { return request_.mode() == pb::ImportRequest::shared; }
+
+  bool needs_conversion() const {
+    return std::ranges::any_of(sources_, [](const ImportSource& source) { return source.encoding.has_value(); });
+  }
 
   void run_listing(TaskSpecs specs, TaskGroup::Callback on_done) {
     for (auto& [worker, spec] : specs) *spec.mutable_list()->mutable_path_prefixes() = context_.get_path_prefixes();
@@ -174,7 +186,9 @@ class ImportJob final : public Job {
                                [this] { return context_.generate_id(); });
     record_sources(outcomes);
     record_count_ = manifest_.header().tally().record_count();
-    context_.add_event("files_listed", fmt::format("file_count={} record_count={}", sources_.size(), record_count_));
+    context_.add_event("files_listed",
+                       fmt::format("file_count={}{}", sources_.size(),
+                                   needs_conversion() ? "" : fmt::format(" record_count={}", record_count_)));
     if (request_.mode() != pb::ImportRequest::mirrored) return start_commit();
     context_.set_phase("compare");
     TaskSpecs specs = plan_mirror_scans(manifest_.header(), sources_, [this] { return context_.generate_id(); });
@@ -199,6 +213,10 @@ class ImportJob final : public Job {
   void start_commit() {
     if (request_.parity()) {
       manifest_.mutable_header()->MergeFrom(protection_);
+      if (needs_conversion()) {
+        return conversion_.start(std::exchange(manifest_, {}), std::exchange(sources_, {}),
+                                 std::bind_front(&ImportJob::validate_counts, this));
+      }
       return ingest_.start(std::exchange(manifest_, {}), std::move(sources_), request_.compress());
     }
     if (!is_shared()) sources_ = {};
@@ -231,6 +249,25 @@ class ImportJob final : public Job {
       throw InvalidInputError("{} matches file_count={} files, above max_file_count={}", subject, sources.size(),
                               kMaxDatasetFileCount);
     }
+    if (!needs_conversion()) return validate_counts(sources);
+    const pb::Replica& holder = std::ranges::find_if(sources, [](const ImportSource& source) {
+                                  return source.encoding.has_value();
+                                })->holders.front();
+    if (!request_.parity()) {
+      throw InvalidInputError(
+          "worker {} path {} has to be decoded, which needs --parity, because only that copies the files",
+          holder.worker(), holder.imported().path());
+    }
+    record::validate_stream_layout(holder.imported().path(),
+                                   {request_.record_size(), request_.header_bytes(), request_.trailer_bytes()});
+    // Missing files need not wait for the conversion.
+    if (!request_.has_expected_file_count()) return;
+    storage::validate_input_counts(subject + " matches", {.file_count = sources.size()},
+                                   {.file_count = request_.expected_file_count()}, skipped_);
+  }
+
+  void validate_counts(const std::vector<ImportSource>& sources) const {
+    const std::string subject = fmt::format("glob={}", fmt::join(list_globs(request_), " + "));
     storage::InputCounts counts;
     for (const ImportSource& source : sources) {
       const pb::Replica& holder = source.holders.front();
@@ -248,6 +285,7 @@ class ImportJob final : public Job {
   TaskGroup tasks_;
   PreCommit pre_commit_;
   Ingest ingest_;
+  Conversion conversion_;
   RetryBudget retries_;
   // Those at the start and at the end of the latest listing.
   std::set<std::uint64_t> changing_export_ids_;

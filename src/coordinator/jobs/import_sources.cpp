@@ -54,16 +54,6 @@ class DuplicateDetector {
   std::map<std::tuple<std::uint64_t, std::uint64_t, std::int64_t, std::int64_t>, std::vector<Entry>> entries_;
 };
 
-std::vector<ImportSource> resolve_local_sources(const ImportListings& listings) {
-  std::vector<ImportSource> sources;
-  for (const auto& [worker, files] : listings) {
-    for (const pb::ListedFile& listed : files) {
-      sources.push_back({listed.record_count(), {make_holder(worker, listed)}, listed.glob_index()});
-    }
-  }
-  return sources;
-}
-
 void add_equivalent_holder(ImportSource& source, const std::string& worker, const pb::ListedFile& listed) {
   if (!source.holders.empty()) {
     const pb::Replica& previous = source.holders.back();
@@ -79,7 +69,18 @@ void add_equivalent_holder(ImportSource& source, const std::string& worker, cons
   }
   source.record_count = listed.record_count();
   source.glob_index = listed.glob_index();
+  if (listed.has_encoding()) source.encoding = record::FileEncoding::from_message(listed.encoding());
   source.holders.push_back(make_holder(worker, listed));
+}
+
+std::vector<ImportSource> resolve_local_sources(const ImportListings& listings) {
+  std::vector<ImportSource> sources;
+  for (const auto& [worker, files] : listings) {
+    for (const pb::ListedFile& listed : files) {
+      add_equivalent_holder(sources.emplace_back(), worker, listed);
+    }
+  }
+  return sources;
 }
 
 // Pieces of a shared file are read on different workers, so separate files at one path would give a mix.
@@ -126,7 +127,7 @@ std::vector<ImportSource> resolve_import_sources(pb::ImportRequest::Mode mode, c
   for (const auto& [worker, files] : listings) {
     if (!is_local) detector = {};
     for (const pb::ListedFile& listed : files) {
-      if (listed.record_count() > 0) detector.add(worker, workers.at(worker).host, listed);
+      if (listed.record_count() > 0 || listed.has_encoding()) detector.add(worker, workers.at(worker).host, listed);
     }
   }
   std::vector<ImportSource> sources =

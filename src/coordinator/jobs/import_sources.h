@@ -1,12 +1,14 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "coordinator/health/cluster_view.h"
 #include "proto/api.pb.h"
 #include "proto/dataset_tasks.pb.h"
+#include "record/formats/file_encoding.h"
 #include "util/natural_order.h"
 
 namespace pipesort::coordinator {
@@ -21,6 +23,10 @@ struct ImportSource {
   std::vector<pb::Replica> holders;
   // Of the pattern that matched it.
   std::uint32_t glob_index = 0;
+  // Present if only a Conversion can read it. The record count is then unknown or an estimate, until that has ended.
+  std::optional<record::FileEncoding> encoding = std::nullopt;
+
+  std::uint64_t get_file_size() const { return holders.front().imported().size(); }
 };
 
 // Returns the input files in input order, empty ones included. Throws InvalidInputError if the listings contradict

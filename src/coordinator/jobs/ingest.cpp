@@ -7,7 +7,6 @@
 #include "coordinator/protection/rack_protection.h"
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/worker_selection.h"
-#include "storage/copied_files.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -15,44 +14,10 @@ namespace {
 // Files on fallback targets have no reservation, so such a disk needs room for this multiple of its own files.
 constexpr std::uint64_t kFallbackSpaceFactor = 2;
 
-storage::CopiedFileList list_copied_files(const std::vector<ImportSource>& sources) {
-  storage::CopiedFileList list;
-  for (const ImportSource& source : sources) {
-    list.add_file(source.holders.front().imported().path(), source.holders.front().worker(), source.record_count);
-  }
-  return list;
-}
-
-// Throws Error if no holder is up.
-pb::DataFile describe_range(const SourceRange& range, const std::string& reader, std::size_t record_size,
-                            const WorkerMap& workers) {
-  pb::DataFile file;
-  file.set_record_count(range.record_count);
-  for (const pb::Replica* holder : range.list_holders(reader)) {
-    if (!workers.contains(holder->worker()) || !workers.at(holder->worker()).is_live) continue;
-    pb::ImportedFile& imported = *(*file.add_replicas() = *holder).mutable_imported();
-    imported.set_offset(imported.offset() + range.first_record * record_size);
-  }
-  if (!file.replicas().empty()) return file;
-  const pb::Replica& holder = range.source->holders[range.holder_index];
-  throw Error(ErrorCode::kFailed, "worker {} went down before its file {} was copied; start it, and import again",
-              holder.worker(), holder.imported().path());
-}
-
 bool contains_disk(const ReplicaPlacement& placement, const pb::Replica& disk) {
   return std::ranges::any_of(placement.get_nodes(), [&](const PlacementNode& node) {
     return node.name == disk.worker() && std::ranges::count(node.disk_indexes, disk.disk_index()) > 0;
   });
-}
-
-// Returns `placement` itself if it has no other disks.
-ReplicaPlacement exclude_disks(const ReplicaPlacement& placement, const DiskIdSet& disks) {
-  std::vector<PlacementNode> nodes = placement.get_nodes();
-  for (PlacementNode& node : nodes) {
-    std::erase_if(node.disk_indexes, [&](std::uint32_t index) { return disks.contains({node.name, index}); });
-  }
-  std::erase_if(nodes, [](const PlacementNode& node) { return node.disk_indexes.empty(); });
-  return nodes.empty() ? placement : ReplicaPlacement(std::move(nodes));
 }
 
 }  // namespace
@@ -173,7 +138,7 @@ TaskSpecs Ingest::plan_tasks(const pb::ParityPlan* parity) const {
     }
     for (const SourceRange& range : file.ranges) {
       pb::DataFile& source = *entry.mutable_source()->add_files() =
-          describe_range(range, file.target.worker(), header_.record_size(), workers);
+          describe_source_range(range, file.target.worker(), header_.record_size(), workers);
       source.set_id(context_.generate_id());
       add_holder_addresses(spec, workers, source);
     }

@@ -146,11 +146,6 @@ std::vector<std::uint64_t> choose_end_ordinals(const std::vector<ImportSource>& 
 
 double divide_or_zero(double bytes, double rate) { return rate > 0 ? bytes / rate : 0; }
 
-double estimate_ingest_parity_fraction(const WorkerMap& workers) {
-  return plan::estimate_parity_fraction(
-      std::max<std::size_t>(count_writable_failure_domains(workers), storage::kMaxParityCount + 1));
-}
-
 // Returns the time of the busiest uplink that carries moved files. Unless the pace leaves them room, the many
 // connections of the parity take its bandwidth, and the few disks that wait for those files finish long after the rest.
 double estimate_uplink_seconds(std::span<const IngestFile> files, std::size_t record_size, const WorkerMap& workers) {
@@ -345,6 +340,43 @@ double estimate_bottleneck_seconds(std::span<const IngestFile> files, std::size_
   for (const auto& [worker, seconds] : link_seconds) max_seconds = std::max(max_seconds, seconds);
   max_seconds = std::max(max_seconds, estimate_uplink_seconds(files, record_size, workers));
   return max_seconds > kMinBottleneckFactor * mean_seconds ? max_seconds : 0;
+}
+
+storage::CopiedFileList list_copied_files(const std::vector<ImportSource>& sources) {
+  storage::CopiedFileList list;
+  for (const ImportSource& source : sources) {
+    list.add_file(source.holders.front().imported().path(), source.holders.front().worker(), source.record_count);
+  }
+  return list;
+}
+
+pb::DataFile describe_source_range(const SourceRange& range, const std::string& reader, std::size_t record_size,
+                                   const WorkerMap& workers) {
+  pb::DataFile file;
+  file.set_record_count(range.record_count);
+  for (const pb::Replica* holder : range.list_holders(reader)) {
+    if (!workers.contains(holder->worker()) || !workers.at(holder->worker()).is_live) continue;
+    pb::ImportedFile& imported = *(*file.add_replicas() = *holder).mutable_imported();
+    imported.set_offset(imported.offset() + range.first_record * record_size);
+  }
+  if (!file.replicas().empty()) return file;
+  const pb::Replica& holder = range.source->holders[range.holder_index];
+  throw Error(ErrorCode::kFailed, "worker {} went down before its file {} was copied; start it, and import again",
+              holder.worker(), holder.imported().path());
+}
+
+ReplicaPlacement exclude_disks(const ReplicaPlacement& placement, const DiskIdSet& disks) {
+  std::vector<PlacementNode> nodes = placement.get_nodes();
+  for (PlacementNode& node : nodes) {
+    std::erase_if(node.disk_indexes, [&](std::uint32_t index) { return disks.contains({node.name, index}); });
+  }
+  std::erase_if(nodes, [](const PlacementNode& node) { return node.disk_indexes.empty(); });
+  return nodes.empty() ? placement : ReplicaPlacement(std::move(nodes));
+}
+
+double estimate_ingest_parity_fraction(const WorkerMap& workers) {
+  return plan::estimate_parity_fraction(
+      std::max<std::size_t>(count_writable_failure_domains(workers), storage::kMaxParityCount + 1));
 }
 
 }  // namespace pipesort::coordinator

@@ -6,6 +6,7 @@
 
 #include "coordinator/jobs/import_sources.h"
 #include "coordinator/tasks/placement.h"
+#include "storage/copied_files.h"
 
 // Plans how `import --parity` divides users' files into managed files. See journal/import-with-parity.md.
 namespace pipesort::coordinator {
@@ -54,5 +55,17 @@ void assign_fallback_targets(std::span<IngestFile> files, std::size_t record_siz
 // 0. Slow disks do not count: pacing all others by one that may recover would only delay the job.
 double estimate_bottleneck_seconds(std::span<const IngestFile> files, std::size_t record_size,
                                    const WorkerMap& workers);
+
+storage::CopiedFileList list_copied_files(const std::vector<ImportSource>& sources);
+
+// Returns `range` as a file with the holders that `reader` should try. Throws Error if none is up.
+pb::DataFile describe_source_range(const SourceRange& range, const std::string& reader, std::size_t record_size,
+                                   const WorkerMap& workers);
+
+// Returns `placement` itself if it has no other disks.
+ReplicaPlacement exclude_disks(const ReplicaPlacement& placement, const DiskIdSet& disks);
+
+// Returns the parity bytes for each byte of data.
+double estimate_ingest_parity_fraction(const WorkerMap& workers);
 
 }  // namespace pipesort::coordinator

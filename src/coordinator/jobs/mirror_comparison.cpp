@@ -36,16 +36,20 @@ TaskSpecs plan_mirror_scans(const pb::DatasetHeader& header, const std::vector<I
 void compare_mirrors(const std::vector<ImportSource>& sources, const TaskOutcomes& scans) {
   // By file index: the first holder, and what it has read.
   std::map<std::uint32_t, std::pair<std::string, record::Tally>> references;
+  const auto add_tally = [&](const std::string& worker, std::uint32_t index, const pb::Tally& message) {
+    const record::Tally tally = record::Tally::from_message(message);
+    const auto& [first_worker, first_tally] = references.try_emplace(index, worker, tally).first->second;
+    if (tally == first_tally) return;
+    const ImportSource& source = sources.at(index);
+    throw InvalidInputError("mode=mirrored, but worker {} path {} and worker {} path {} differ in their records",
+                            first_worker, get_mirror_path(source, first_worker), worker,
+                            get_mirror_path(source, worker));
+  };
   for (const auto& [worker, scan] : scans) {
-    for (const pb::SectionResult& result : scan.report.dataset_result().sections()) {
-      const record::Tally tally = record::Tally::from_message(result.tally());
-      const auto& [first_worker, first_tally] = references.try_emplace(result.index(), worker, tally).first->second;
-      if (tally == first_tally) continue;
-      const ImportSource& source = sources.at(result.index());
-      throw InvalidInputError("mode=mirrored, but worker {} path {} and worker {} path {} differ in their records",
-                              first_worker, get_mirror_path(source, first_worker), worker,
-                              get_mirror_path(source, worker));
-    }
+    const pb::DatasetTaskResult& result = scan.report.dataset_result();
+    for (const pb::SectionResult& section : result.sections()) add_tally(worker, section.index(), section.tally());
+    for (const pb::ConvertedBatch& batch : result.converted_batches())
+      add_tally(worker, batch.index(), batch.segments().empty() ? pb::Tally() : batch.segments(0).tally());
   }
 }
 

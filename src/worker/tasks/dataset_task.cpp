@@ -1,5 +1,6 @@
 #include "worker/tasks/dataset_task.h"
 
+#include "worker/tasks/convert_task.h"
 #include "worker/tasks/task_run.h"
 
 namespace pipesort::worker {
@@ -59,6 +60,7 @@ class DatasetTask final : public Task {
       case pb::DatasetTaskSpec::kKeyIndex:
         return run_key_index_task(run_, stop);
       case pb::DatasetTaskSpec::kConvert:
+        return run_convert_task(run_, stop);
       case pb::DatasetTaskSpec::KIND_NOT_SET:
         break;
     }

@@ -2,7 +2,6 @@
 #include <cstring>
 
 #include "record/tally.h"
-#include "storage/files/buffers.h"
 #include "storage/files/file_store.h"
 #include "storage/files/manifest_layout.h"
 #include "storage/parity/sender.h"
@@ -10,6 +9,7 @@
 #include "util/concurrency/wait.h"
 #include "util/slowness.h"
 #include "worker/tasks/replica_write_queue.h"
+#include "worker/tasks/unit_file_writer.h"
 
 namespace pipesort::worker {
 namespace {
@@ -102,14 +102,7 @@ class DiskIngest {
         file.source(), run_.get_spec().worker_addresses(), stop_);
     const std::uint64_t file_bytes = queue.offsets[index + 1] - queue.offsets[index];
     std::unique_ptr<storage::FileWriter> writer;
-    std::optional<storage::FileCompressor> compressor;
-    if (task_.compresses())
-      compressor.emplace(storage::FileCompressor::Options{record_size_, parity_ != nullptr ? unit_bytes_ : 1});
-    const auto write_bytes = [&](Buffer bytes) {
-      if (bytes.size() == 0) return;
-      writer->append(parity_ != nullptr ? send_units(file, result, writer->get_size(), std::move(bytes))
-                                        : std::move(bytes));
-    };
+    std::optional<UnitFileWriter> units;
     record::Tally tally;
     Buffer input;
     Bytes unread;
@@ -132,13 +125,13 @@ class DiskIngest {
       run_.add_processed_bytes(output.size());
       update_fallback_need();
       // Only after the first read, which reveals whether a disk that was idle is slow.
-      if (!writer) writer = create_writer(queue, file, result);
-      write_bytes(compressor ? compressor->compress(std::move(output)) : std::move(output));
+      if (!writer) {
+        writer = create_writer(queue, file, result);
+        units.emplace(make_file_options(file, result), *writer);
+      }
+      units->append(std::move(output), stop_);
     }
-    if (compressor) {
-      write_bytes(compressor->finish());
-      *result.mutable_frames() = compressor->get_frame_layout();
-    }
+    if (const auto frames = units ? units->append_rest(stop_) : std::nullopt) *result.mutable_frames() = *frames;
     *result.mutable_tally() = tally.to_message();
     return writer;
   }
@@ -175,31 +168,15 @@ class DiskIngest {
     if (seconds > 0) sleep_unless_stopped(Seconds(seconds), stop_);
   }
 
-  // Returns the same bytes for the file.
-  Buffer send_units(const pb::IngestTask::File& file, const pb::FileResult& result, std::uint64_t offset,
-                    Buffer units) {
-    const auto owner = std::make_shared<const Buffer>(std::move(units));
-    const std::string& holder =
-        result.has_fallback_target() ? result.fallback_target().worker() : run_.get_context().name;
-    parity_->sender.send_units(
-        {.file_id = file.file_id(),
-         .worker = holder,
-         .layout_index = file.layout_index(),
-         .expected_unit_count =
-             holder == run_.get_context().name ? parity_->layout_unit_counts[file.layout_index()] : 0},
-        offset / unit_bytes_, owner, owner->get_bytes());
-    // FileWriter moves unaligned bytes within their buffer, so it needs its own.
-    if (offset % kIoAlignment == 0) {
-      Buffer bytes = storage::slice_buffer(owner, {owner->data(), owner->capacity()});
-      bytes.resize(owner->size());
-      return bytes;
-    }
-    // The end of a compressed file has its index, which may be of any size.
-    Buffer bytes =
-        owner->size() <= buffer_bytes_ ? pool_->acquire(stop_) : storage::allocate_heap_buffer(owner->size());
-    bytes.resize(owner->size());
-    std::ranges::copy(owner->get_bytes(), bytes.data());
-    return bytes;
+  UnitFileWriter::Options make_file_options(const pb::IngestTask::File& file, const pb::FileResult& result) const {
+    UnitFileWriter::Options options{.record_size = record_size_, .compresses = task_.compresses(), .pool = pool_};
+    if (parity_ == nullptr) return options;
+    const std::string& name = run_.get_context().name;
+    const std::string& holder = result.has_fallback_target() ? result.fallback_target().worker() : name;
+    options.parity = &parity_->sender;
+    options.parity_source = {file.file_id(), holder, file.layout_index(),
+                             holder == name ? parity_->layout_unit_counts[file.layout_index()] : 0};
+    return options;
   }
 
   TaskRun& run_;

@@ -6,6 +6,7 @@
 
 #include "io/paths.h"
 #include "net/rpc/channel.h"
+#include "record/formats/file_encoding.h"
 #include "record/input_validation.h"
 #include "storage/files/file_store.h"
 #include "util/concurrency/parallel.h"
@@ -73,7 +74,8 @@ bool is_on_remote_file_system(const std::string& path) {
   return std::ranges::count(kTypes, static_cast<std::uint32_t>(status.f_type)) > 0;
 }
 
-pb::ListedFile inspect_match(const std::string& path, const pb::Replica& replica, const record::InputLayout& layout) {
+pb::ListedFile inspect_match(const std::string& path, const pb::Replica& replica, const record::InputLayout& layout,
+                             const pb::ListTask& task) {
   struct stat status {};
   if (io::get_file_system().stat(path, status) != 0) {
     throw InvalidInputError("cannot read path {}: {}", path, describe_errno());
@@ -82,7 +84,16 @@ pb::ListedFile inspect_match(const std::string& path, const pb::Replica& replica
   *listed.mutable_file() = replica.imported();
   listed.set_disk_index(replica.disk_index());
   if (path != replica.imported().path()) listed.set_matched_path(path);
+  listed.set_device_id(status.st_dev);
+  listed.set_is_remote(major(status.st_dev) == 0 && is_on_remote_file_system(path));
+  if (const auto encoding = record::choose_input_encoding(path, task.format(), task.has_schema());
+      !encoding.is_plain()) {
+    *listed.mutable_encoding() = encoding.to_message();
+    listed.mutable_file()->clear_offset();
+    return listed;
+  }
   const record::InputFile file = record::inspect_input_file(path, replica.imported().size(), layout);
+  if (layout.format == pb::auto_detect) record::refuse_other_compression(path);
   listed.set_record_count(file.get_record_count());
   if (file.has_lines()) {
     pb::LineLayout& lines = *listed.mutable_file()->mutable_lines();
@@ -92,8 +103,6 @@ pb::ListedFile inspect_match(const std::string& path, const pb::Replica& replica
     lines.set_header_bytes(layout.header_bytes);
     lines.set_trailer_bytes(layout.trailer_bytes);
   }
-  listed.set_device_id(status.st_dev);
-  listed.set_is_remote(major(status.st_dev) == 0 && is_on_remote_file_system(path));
   return listed;
 }
 
@@ -105,7 +114,7 @@ pb::ListedFile describe_match(const TaskRun& run, const GlobMatch& match, const 
   pb::ListedFile listed = calls.run(
       match.path, [path = match.path, replica, layout, exports, roots = calls.share_roots(), spec = run.share_spec()] {
         require_path_prefix(replica.imported().path(), *roots, spec->list().path_prefixes());
-        pb::ListedFile inspected = inspect_match(path, replica, layout);
+        pb::ListedFile inspected = inspect_match(path, replica, layout, spec->list());
         exports->set_export_ids(inspected);
         return inspected;
       });

@@ -1,0 +1,137 @@
+#include "worker/tasks/batch_reader.h"
+
+namespace pipesort::worker {
+namespace {
+
+// A part of a CSV file begins and ends after the first LF at or after its offsets. That LF, and the end of the header,
+// must lie within so many bytes. If the LF is inside a quoted value, the part before it ends without the closing quote.
+// So if all parts are valid, they have the rows of the file.
+constexpr std::uint64_t kCutWindowBytes = 64 * kKiB;
+
+const pb::ImportedFile& get_piece_file(const pb::ConvertTask::Piece& piece) { return piece.holders(0).imported(); }
+bool has_cut_start(const pb::ConvertTask::Piece& piece) { return piece.begin() > 0; }
+bool has_cut_end(const pb::ConvertTask::Piece& piece) { return piece.end() < get_piece_file(piece).size(); }
+bool is_csv_piece(const pb::ConvertTask::Piece& piece) { return piece.encoding().format() == pb::csv; }
+
+std::uint64_t get_head_size(const pb::ConvertTask::Piece& piece) {
+  return is_csv_piece(piece) ? std::min(piece.begin(), kCutWindowBytes) : 0;
+}
+
+std::uint64_t get_overlap_size(const pb::ConvertTask::Piece& piece) {
+  return is_csv_piece(piece) ? std::min(get_piece_file(piece).size() - piece.end(), kCutWindowBytes) : 0;
+}
+
+std::vector<SourceByteRange> list_byte_ranges(const pb::ConvertTask::Batch& batch) {
+  std::vector<SourceByteRange> ranges;
+  for (const pb::ConvertTask::Piece& piece : batch.pieces()) {
+    if (get_head_size(piece) > 0) ranges.push_back({&piece.holders(), 0, get_head_size(piece)});
+    if (piece.end() > piece.begin())
+      ranges.push_back({&piece.holders(), piece.begin(), piece.end() + get_overlap_size(piece)});
+  }
+  return ranges;
+}
+
+}  // namespace
+
+// Takes the bytes of one piece from those of the batch.
+class BatchReader::PieceBytes final : public record::ByteSource {
+ public:
+  PieceBytes(const pb::ConvertTask::Piece& piece, record::ByteSource& files, const std::stop_token& stop)
+      : piece_(piece),
+        files_(files),
+        remaining_size_(piece.end() - piece.begin()),
+        overlap_size_(get_overlap_size(piece)) {
+    if (!is_csv_piece(piece) || !has_cut_start(piece)) return;
+    file_head_ = read_window(get_head_size(piece), stop);
+    window_ = read_window(std::min(remaining_size_, kCutWindowBytes), stop);
+    remaining_size_ -= window_.size();
+    unread_window_ = record::MemorySource(std::as_bytes(std::span(window_).subspan(find_cut())));
+  }
+
+  const std::optional<std::string>& get_file_head() const { return file_head_; }
+  std::uint64_t get_consumed_bytes() const { return piece_.end() - piece_.begin() - remaining_size_; }
+
+  std::size_t read(MutableBytes destination, const std::stop_token& stop) override {
+    std::size_t size = unread_window_.read(destination, stop);
+    const MutableBytes body = destination.subspan(size, std::min(destination.size() - size, remaining_size_));
+    read_exactly(body, stop);
+    remaining_size_ -= body.size();
+    size += body.size();
+    if (size == destination.size() || overlap_size_ == 0) return size;
+    window_ = read_window(std::exchange(overlap_size_, 0), stop);
+    unread_window_ = record::MemorySource(std::as_bytes(std::span(window_).first(find_cut())));
+    return size + unread_window_.read(destination.subspan(size), stop);
+  }
+
+ private:
+  void read_exactly(MutableBytes destination, const std::stop_token& stop) {
+    if (files_.read(destination, stop) < destination.size())
+      throw IoError("input file {} has fewer bytes than were listed", get_piece_file(piece_).path());
+  }
+
+  std::string read_window(std::size_t size, const std::stop_token& stop) {
+    std::string window(size, '\0');
+    read_exactly(std::as_writable_bytes(std::span(window)), stop);
+    return window;
+  }
+
+  std::size_t find_cut() const {
+    const std::size_t offset = window_.find('\n');
+    if (offset != std::string::npos) return offset + 1;
+    throw record::InvalidRecordError("input file {} has no LF near a bound of its part", get_piece_file(piece_).path());
+  }
+
+  const pb::ConvertTask::Piece& piece_;
+  record::ByteSource& files_;
+  std::uint64_t remaining_size_;
+  std::uint64_t overlap_size_;
+  std::optional<std::string> file_head_;
+  std::string window_;
+  record::MemorySource unread_window_{{}};
+};
+
+BatchReader::BatchReader(TaskRun& run, const pb::ConvertTask::Batch& batch, record::DecodeOptions decoding,
+                         std::size_t memory_bytes, const std::stop_token& stop)
+    : spec_(run.get_spec()),
+      batch_(batch),
+      decoding_(std::move(decoding)),
+      files_(open_source_bytes(run, list_byte_ranges(batch), memory_bytes, stop)) {}
+
+BatchReader::~BatchReader() = default;
+
+std::size_t BatchReader::read(MutableBytes destination, const std::stop_token& stop) {
+  std::size_t filled_size = 0;
+  while (filled_size < destination.size() && std::ssize(record_counts_) < batch_.pieces_size()) {
+    if (!records_) open_piece(stop);
+    const std::size_t size = records_->read(destination.subspan(filled_size), stop);
+    record_bytes_ += size;
+    filled_size += size;
+    if (filled_size == destination.size()) break;
+    finished_piece_bytes_ += get_piece().end() - get_piece().begin();
+    record_counts_.push_back(std::exchange(record_bytes_, 0) / spec_.record_size());
+    records_.reset();
+  }
+  return filled_size;
+}
+
+std::uint64_t BatchReader::get_consumed_bytes() const {
+  if (!records_) return finished_piece_bytes_;
+  return finished_piece_bytes_ + records_->get_decompressed_input_bytes().value_or(piece_bytes_->get_consumed_bytes());
+}
+
+bool BatchReader::is_in_partial_file() const { return has_cut_start(get_piece()) || has_cut_end(get_piece()); }
+
+void BatchReader::open_piece(const std::stop_token& stop) {
+  const pb::ConvertTask::Piece& piece = get_piece();
+  const pb::ConvertTask& task = spec_.convert();
+  piece_bytes_ = std::make_unique<PieceBytes>(piece, *files_, stop);
+  const record::InputLayout layout{spec_.record_size(), has_cut_start(piece) ? 0 : task.header_bytes(),
+                                   has_cut_end(piece) ? 0 : task.trailer_bytes(), task.record_format()};
+  records_ = std::make_unique<record::RecordSource>(
+      record::RecordSourceOptions{"input file " + get_piece_file(piece).path(), layout,
+                                  record::FileEncoding::from_message(piece.encoding()), decoding_,
+                                  piece_bytes_->get_file_head()},
+      *piece_bytes_);
+}
+
+}  // namespace pipesort::worker

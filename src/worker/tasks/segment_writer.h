@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+
+#include "record/tally.h"
+#include "worker/tasks/task_run.h"
+#include "worker/tasks/unit_file_writer.h"
+
+namespace pipesort::worker {
+
+// Writes one segment of a conversion as stripes, which its files take in turn. A file whose write fails is reported to
+// the task, and the others continue. Not thread-safe.
+class SegmentWriter {
+ public:
+  // `segment` must outlive the writer. It completes the parity source of `file_options` for each file.
+  SegmentWriter(TaskRun& run, const pb::ConvertTask::Segment& segment, std::uint64_t stripe_record_count,
+                UnitFileWriter::Options file_options);
+
+  std::uint64_t get_record_count() const { return tally_.record_count; }
+
+  // Only the last stripe may be short. Throws CancelledError.
+  void append(Buffer stripe, const std::stop_token& stop);
+  // Starts to sync the files, without waiting.
+  void start_finish(const std::stop_token& stop);
+  // Requires start_finish(). Returns the segment as pb::ConvertedBatch has it. Throws CancelledError.
+  pb::Partition finish(const std::stop_token& stop);
+
+ private:
+  struct File {
+    // Both are empty after a failure.
+    std::unique_ptr<storage::FileWriter> writer;
+    std::optional<UnitFileWriter> units;
+  };
+
+  void open_file();
+  // Calls `write`, unless the file has failed.
+  void run_file_step(int index, const std::function<void(File&)>& write);
+
+  TaskRun& run_;
+  const pb::ConvertTask::Segment& segment_;
+  UnitFileWriter::Options file_options_;
+  // Those that have a stripe.
+  std::deque<File> files_;
+  pb::Partition partition_;
+  record::Tally tally_;
+};
+
+}  // namespace pipesort::worker
