@@ -62,6 +62,8 @@ TaskSpecs plan_list_tasks(const pb::ImportRequest& request, const std::vector<st
     task.set_header_bytes(request.header_bytes());
     task.set_trailer_bytes(request.trailer_bytes());
     task.set_record_format(request.record_format());
+    task.set_format(request.format());
+    task.set_has_schema(request.has_schema());
   }
   return specs;
 }
