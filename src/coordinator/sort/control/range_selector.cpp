@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "coordinator/health/racks.h"
-#include "coordinator/sort/finished_output.h"
+#include "coordinator/sort/control/input_partitions.h"
 #include "coordinator/sort/round_planner.h"
 #include "coordinator/sort/unique_keys.h"
 #include "plan/parity_settings.h"
@@ -24,6 +24,32 @@ constexpr double kPlannedSizeLimit = 0.9;
 // A lost range is divided among at most this many members, each of which then has 3% more to merge. More pieces would
 // only add small partitions.
 constexpr double kMaxPiecesPerRange = 33;
+// A range is worth a new plan if it takes this multiple of the mean time, and either does not fit in memory or delays
+// the sort by this many seconds.
+constexpr double kMinLargeRangeFactor = 1.5;
+constexpr double kMinLargeRangeSeconds = 2;
+
+// Returns SortProgress.largest_range_factor. `record_counts` has those of each member's ranges.
+double find_large_range_factor(std::span<const pb::SampleSummary> summaries, std::span<const double> record_counts,
+                               double record_size) {
+  double total_count = 0;
+  double total_rate = 0;
+  double receiver_count = 0;
+  for (std::size_t index = 0; index < summaries.size(); ++index) {
+    if (summaries[index].is_scan_only()) continue;
+    total_count += record_counts[index];
+    total_rate += summaries[index].capacity().disk_bytes_per_second();
+    ++receiver_count;
+  }
+  const auto largest = std::ranges::max_element(record_counts);
+  const pb::MemberCapacity& capacity = summaries[largest - record_counts.begin()].capacity();
+  const double bytes = *largest * record_size;
+  const double seconds = bytes / (capacity.disk_bytes_per_second() + 1);
+  const double mean_seconds = total_count * record_size / (total_rate + 1);
+  const bool is_costly =
+      bytes > static_cast<double>(capacity.retained_bytes()) || seconds > mean_seconds + kMinLargeRangeSeconds;
+  return is_costly && seconds > kMinLargeRangeFactor * mean_seconds ? *largest * receiver_count / total_count : 0;
+}
 
 // Unlike SortShape::presorted_fraction, it does not count the sorted records that are rebuilt from parity.
 double estimate_presorted_fraction(std::span<const pb::SampleSummary> summaries) {
@@ -81,6 +107,10 @@ RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, c
     if (const auto count = static_cast<std::uint64_t>(*largest); count > spec.max_output_record_count()) {
       refuse_range(largest - record_counts.begin(), count);
     }
+    if (progress_.round_count() == 0 && progress_.largest_range_factor() == 0) {
+      progress_.set_largest_range_factor(find_large_range_factor(summaries, record_counts, shape_.record_size));
+      if (progress_.largest_range_factor() > 0) return Outcome::kLargeRangeFound;
+    }
   }
   if (groups != nullptr) {
     groups->create_buckets(summaries, ranges);
@@ -111,7 +141,7 @@ std::vector<pb::KeyRange> RangeSelector::choose_ranges(std::span<const pb::Sampl
                                                        const GroupedRound* groups) const {
   if (spec.unfinished_ranges().empty()) return {sort::make_key_range("\xff", "\xff")};
   if (!plan_.prescribed_ranges().empty()) return {plan_.prescribed_ranges().begin(), plan_.prescribed_ranges().end()};
-  const std::vector<pb::KeyRange> unfinished_ranges(spec.unfinished_ranges().begin(), spec.unfinished_ranges().end());
+  const UnfinishedRanges unfinished = find_kept_ranges(spec);
   const double mean_count =
       static_cast<double>(shape_.record_count) / (plan_.members_size() - plan_.scan_only_member_indexes_size());
   const double max_count = kPlannedSizeLimit * static_cast<double>(spec.max_output_record_count());
@@ -121,23 +151,34 @@ std::vector<pb::KeyRange> RangeSelector::choose_ranges(std::span<const pb::Sampl
         plan::weigh_by_disk_time(summaries, estimate_presorted_fraction(summaries), max_count / mean_count);
     summaries = weighed_summaries;
   }
-  return plan::select_ranges(summaries, unfinished_ranges,
+  return plan::select_ranges(summaries, unfinished.ranges,
                              {.choose_sizes =
                                   [&](double record_count) {
                                     return groups != nullptr ? groups->choose_range_sizes(summaries, record_count)
                                                              : choose_sizes(summaries, spec, workers, record_count);
                                   },
                               .group_key_size = control_.group_key_size,
-                              .continuing_member_indexes = find_continuing_members(),
+                              .continuing_member_indexes = find_continuing_members(unfinished),
                               .piece_record_count = std::min(mean_count / kMaxPiecesPerRange, max_count / 2)});
 }
 
-std::map<std::size_t, std::uint32_t> RangeSelector::find_continuing_members() const {
+UnfinishedRanges RangeSelector::find_kept_ranges(const pb::RoundSpec& spec) const {
+  UnfinishedRanges unfinished;
+  if (spec.kind() == pb::direct_round && progress_.finished_ranges().empty()) {
+    for (InputPartition& partition : list_input_partitions(parameters_, list_receiver_indexes(plan_).size())) {
+      unfinished.continuing_workers[unfinished.ranges.size()] = std::move(partition.worker);
+      unfinished.ranges.push_back(std::move(partition.range));
+    }
+  }
+  return unfinished.ranges.empty() ? find_unfinished_ranges(progress_) : unfinished;
+}
+
+std::map<std::size_t, std::uint32_t> RangeSelector::find_continuing_members(const UnfinishedRanges& unfinished) const {
   std::map<std::string_view, std::uint32_t> receiver_indexes;
   for (const std::uint32_t index : list_receiver_indexes(plan_))
     receiver_indexes[plan_.members(static_cast<int>(index)).worker()] = index;
   std::map<std::size_t, std::uint32_t> member_indexes;
-  for (const auto& [range_index, worker] : find_unfinished_ranges(progress_).continuing_workers) {
+  for (const auto& [range_index, worker] : unfinished.continuing_workers) {
     if (const auto entry = receiver_indexes.find(worker); entry != receiver_indexes.end())
       member_indexes[range_index] = entry->second;
   }

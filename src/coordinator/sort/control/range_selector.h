@@ -6,6 +6,7 @@
 
 #include "coordinator/health/cluster_view.h"
 #include "coordinator/sort/control/job_sample.h"
+#include "coordinator/sort/finished_output.h"
 #include "coordinator/sort/groups/grouped_round.h"
 #include "coordinator/sort/sort_admission.h"
 #include "proto/catalog.pb.h"
@@ -18,13 +19,16 @@ class RangeSelector {
   enum class Outcome {
     // The members have to send the summaries of get_stage(), from get_block_count() blocks.
     kSampleExtended,
+    // The progress has a new largest_range_factor, for which the round should be planned again.
+    kLargeRangeFound,
     // The plan has its ranges.
     kSelected,
   };
 
   // The arguments must outlive the object.
   RangeSelector(const SortParameters& parameters, pb::SortProgress& progress, JobSample& sample)
-      : shape_(parameters.shape),
+      : parameters_(parameters),
+        shape_(parameters.shape),
         control_(parameters.partition_control),
         progress_(progress),
         plan_(*progress.mutable_round()),
@@ -47,13 +51,16 @@ class RangeSelector {
  private:
   std::vector<pb::KeyRange> choose_ranges(std::span<const pb::SampleSummary> summaries, const pb::RoundSpec& spec,
                                           const WorkerMap& workers, const GroupedRound* groups) const;
-  std::map<std::size_t, std::uint32_t> find_continuing_members() const;
+  // Returns the unfinished ranges, and the workers that should keep them.
+  UnfinishedRanges find_kept_ranges(const pb::RoundSpec& spec) const;
+  std::map<std::size_t, std::uint32_t> find_continuing_members(const UnfinishedRanges& unfinished) const;
   std::vector<double> choose_sizes(std::span<const pb::SampleSummary> summaries, const pb::RoundSpec& spec,
                                    const WorkerMap& workers, double record_count) const;
 
+  const SortParameters& parameters_;
   const plan::SortShape& shape_;
   const PartitionControl& control_;
-  const pb::SortProgress& progress_;
+  pb::SortProgress& progress_;
   pb::RoundPlan& plan_;
   JobSample& sample_;
   std::map<std::uint32_t, pb::SampleSummary> summaries_;
