@@ -144,7 +144,10 @@ class Sampler {
     const std::size_t record_size = round_.spec.record_size();
     const std::size_t key_count = get_max_key_count(key_size);
     block_count = std::min(block_count, key_count);
-    const std::size_t max_block_size = window_.format.get_record_size() < record_size ? 0 : plan::kMaxSampleBlockBytes;
+    // A block would cost a seek for each of many small files.
+    const std::size_t file_size = record_count_ / file_indexes_by_first_record_.size() * record_size;
+    const std::size_t max_block_size =
+        window_.format.get_record_size() < record_size ? 0 : std::min(plan::kMaxSampleBlockBytes, file_size);
     const std::uint64_t records_per_block =
         std::clamp<std::uint64_t>(max_block_size / record_size, 1, std::min(key_count, record_count_) / block_count);
     const std::shared_ptr<MemoryArena>& arena = round_.context.storage.arena;

@@ -100,3 +100,18 @@ def test_large_records_are_sampled_and_probed_by_their_keys_alone(cluster):
     assert "sorted_input_merged" in status["counters"]
     assert cluster.get_bytes("output") == sort_records(data, record_size=record_size, key=key)
     assert min(node["output_record_count"] for node in status["nodes"]) > 100
+
+
+def test_sort_of_a_history_keeps_its_partitions_on_their_workers(cluster):
+    def list_partitions(name):
+        return [
+            (partition["record_count"], {file["locations"][0]["worker"] for file in partition["files"]})
+            for partition in cluster.run("manifest", name).parse_json()["partitions"]
+        ]
+
+    # A bound then lies between two records with the same key.
+    data = make_records_with_ties(100_000, key_count=7)
+    put_sorted(cluster, "history", data, "--replicas", 1)
+    cluster.run("sort", "history", "output", "--replicas", 1, *MERGING)
+    assert list_partitions("output") == list_partitions("history")
+    assert_same_records(cluster.get_bytes("output"), sort_records(data))

@@ -134,3 +134,16 @@ def test_groups_and_bounds_hold_when_a_worker_is_lost(start_cluster):
     status = cluster.run_json("sort", "input", "output", *GROUPED, "--partition-like", "recovered")
     assert list_partitions(cluster, "output") == recovered_partitions
     assert status["recovery_round_count"] == 0
+
+
+def test_group_that_exceeds_the_memory_is_stored_on_all_workers(start_cluster):
+    cluster = start_cluster(nodes=4, disks=2, memory="64MiB", disk_bandwidth="8MB/s")
+    data = make_groups(600_000, [100] * 98 + [1, 200])
+    cluster.put_bytes("input", data, "--replicas", 1)
+    status = cluster.run_json("sort", "input", "output", *GROUPED, "--replicas", 1)
+    assert status["counters"]["large_partition"] == 1 and status["recovery_round_count"] == 0
+    assert "merge_groups" in status["counters"]
+    # One worker's disks have to write nearly all of the output.
+    assert status["prediction"]["seconds"] > len(data) / 16e6
+    assert_groups_are_whole(list_partitions(cluster, "output"))
+    assert_same_records(cluster.get_bytes("output"), sort_records(data))

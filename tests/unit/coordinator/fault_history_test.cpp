@@ -128,6 +128,7 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
                            "replicas_restored",
                            "round_restarted",
                            "round_resumed",
+                           "large_partition",
                            "sample_extended",
                            "fetch_failed",
                            "fetch_lost_race",

@@ -24,10 +24,9 @@ constexpr double kPlannedSizeLimit = 0.9;
 // A lost range is divided among at most this many members, each of which then has 3% more to merge. More pieces would
 // only add small partitions.
 constexpr double kMaxPiecesPerRange = 33;
-// A range is worth a new plan if it takes this multiple of the mean time, and either does not fit in memory or delays
-// the sort by this many seconds.
+// A range is worth a new plan if it takes this multiple of the mean time, and this many seconds more.
 constexpr double kMinLargeRangeFactor = 1.5;
-constexpr double kMinLargeRangeSeconds = 2;
+constexpr double kMinLargeRangeSeconds = 1;
 
 // Returns SortProgress.largest_range_factor. `record_counts` has those of each member's ranges.
 double find_large_range_factor(std::span<const pb::SampleSummary> summaries, std::span<const double> record_counts,
@@ -43,12 +42,10 @@ double find_large_range_factor(std::span<const pb::SampleSummary> summaries, std
   }
   const auto largest = std::ranges::max_element(record_counts);
   const pb::MemberCapacity& capacity = summaries[largest - record_counts.begin()].capacity();
-  const double bytes = *largest * record_size;
-  const double seconds = bytes / (capacity.disk_bytes_per_second() + 1);
+  const double seconds = *largest * record_size / (capacity.disk_bytes_per_second() + 1);
   const double mean_seconds = total_count * record_size / (total_rate + 1);
-  const bool is_costly =
-      bytes > static_cast<double>(capacity.retained_bytes()) || seconds > mean_seconds + kMinLargeRangeSeconds;
-  return is_costly && seconds > kMinLargeRangeFactor * mean_seconds ? *largest * receiver_count / total_count : 0;
+  if (seconds < std::max(kMinLargeRangeFactor * mean_seconds, mean_seconds + kMinLargeRangeSeconds)) return 0;
+  return *largest * receiver_count / total_count;
 }
 
 // Unlike SortShape::presorted_fraction, it does not count the sorted records that are rebuilt from parity.

@@ -83,7 +83,8 @@ void ModelRound::take_sample() {
   sample.set_block_count(1);
   sample.set_seconds_per_block(0.01);
   sample.set_variance(world.choose_percent(3) ? 1e4 : 0);
-  sample.mutable_capacity()->set_disk_bytes_per_second(4e7);
+  // On slow disks, a large partition is worth a new plan.
+  sample.mutable_capacity()->set_disk_bytes_per_second(spec.round_id() % 3 == 0 ? 10 * kRecordSize : 4e7);
   const std::uint64_t share_bytes = spec.input_record_count() * spec.record_size() / spec.members_size();
   sample.mutable_capacity()->set_retained_bytes(share_bytes * (40 + world.choose(60)) / 100);
   if (spec.has_group()) report_capacity();
