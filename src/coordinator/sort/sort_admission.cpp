@@ -279,6 +279,10 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
           has_parity ? 1 : resolve_output_replica_count(request.replica_count(), max_replica_count, workers),
       .has_output_parity = has_parity,
       .exchange_route = request.exchange_route()};
+  if (!parameters.files.empty())
+    parameters.shape.mean_input_file_bytes =
+        parameters.shape.get_bytes() / static_cast<double>(parameters.files.size());
+  parameters.shape.largest_range_factor = progress.largest_range_factor();
   pb::DatasetHeader protection = describe_output_protection(parameters.shape);
   inherit_rack_protection(replaced, workers, protection);
   parameters.shape.keeps_rack_protection = protection.keeps_rack_protection();
