@@ -122,6 +122,12 @@ void RoundController::select_ranges() {
                          fmt::format("each member samples block_count={}", range_selector_.get_block_count()));
       tasks_.request_sample(range_selector_.get_stage(), range_selector_.get_block_count());
       break;
+    case RangeSelector::Outcome::kLargeRangeFound:
+      context_.add_event("large_partition",
+                         fmt::format("one partition has {:.1f} x the mean size, so the sort is planned again",
+                                     progress_.largest_range_factor()));
+      suspend();
+      break;
     case RangeSelector::Outcome::kSelected:
       if (plan_.reread().has_presorted_input()) {
         context_.add_event("sorted_input_merged",
