@@ -130,6 +130,10 @@ void SortJob::end_round() {
     progress_.clear_round();
     holders_.discard();
   } else if (round_->is_suspended()) {
+    // The bucket stores were sized for equal ranges.
+    if (std::exchange(parameters_.shape.largest_range_factor, progress_.largest_range_factor()) !=
+        progress_.largest_range_factor())
+      holders_.discard();
     progress_.clear_round();
   } else if (round_->is_aborted()) {
     context_.add_event("round_restarted", "a member left before the ranges were chosen");
@@ -317,6 +321,8 @@ SortAdmission SortJob::admit_round(pb::RoundPlan& plan) {
                                                            : admission.requirement);
   plan.set_is_rack_local(admission.model.prediction.is_rack_local());
   *plan.mutable_costs() = admission.model.costs;
+  if (progress_.largest_range_factor() > 0 && progress_.round_count() == 0)
+    *progress_.mutable_revised_prediction() = admission.model.prediction;
   return admission;
 }
 
@@ -405,6 +411,7 @@ void SortJob::fill_status(pb::JobStatus& status) const {
           file.replicas_size() * file.record_count() * parameters_.shape.record_size;
     }
   }
+  if (progress_.has_revised_prediction()) *status.mutable_prediction() = progress_.revised_prediction();
   forecast_.fill_status(status);
   breakdown_.fill_status(status);
 }
