@@ -22,6 +22,8 @@ constexpr std::size_t kMaxUsualStepCount = 96;
 // The merge works on one step while two more arrive. Their runs take at most this part of the memory, and else spill.
 constexpr double kBufferedStepCount = 3;
 constexpr double kMaxRunMemoryFraction = 0.4;
+// The merge of a far larger range decides the time, and the holders' disks are idle meanwhile.
+constexpr double kMaxLargeRunMemoryFraction = 0.65;
 // For a sample, and for the batches of a merge.
 constexpr std::size_t kMinRunMemoryBytes = 4 * kMiB;
 // A holder may get more than an equal share.
@@ -41,6 +43,12 @@ double get_tagged_bytes(const RoundShape& shape, std::uint64_t record_bytes) {
   return static_cast<double>(record_bytes) * (1 + 1.0 * record::kOrdinalSize / static_cast<double>(shape.record_size));
 }
 
+// Returns what the runs of the largest range would take if it had only one step.
+double get_buffered_bytes(const RoundShape& shape) {
+  const double factor = shape.largest_range_factor > 0 ? 1.5 * shape.largest_range_factor : 1;
+  return kBufferedStepCount * factor * get_tagged_bytes(shape, shape.get_range_bytes());
+}
+
 // Returns the memory that the rounds leave to the store.
 std::size_t find_store_memory_bytes(const pb::NodeHardware& hardware, const GroupRoundShapes& shapes,
                                     std::uint32_t step_count) {
@@ -48,8 +56,9 @@ std::size_t find_store_memory_bytes(const pb::NodeHardware& hardware, const Grou
   const std::size_t min_bytes = std::max(kMinRunMemoryBytes, sort::get_min_run_store_bytes(format));
   const std::size_t merge_bytes = choose_pipeline_settings(hardware, shapes.merge).run_memory_bytes;
   const auto run_bytes = static_cast<std::size_t>(
-      std::min(kBufferedStepCount * get_tagged_bytes(shapes.merge, shapes.merge.get_range_bytes()) / step_count,
-               kMaxRunMemoryFraction * static_cast<double>(merge_bytes)));
+      std::min(get_buffered_bytes(shapes.merge) / step_count,
+               (shapes.merge.largest_range_factor > 0 ? kMaxLargeRunMemoryFraction : kMaxRunMemoryFraction) *
+                   static_cast<double>(merge_bytes)));
   return std::min(
       subtract_saturating(merge_bytes, std::max(min_bytes, run_bytes)),
       subtract_saturating(choose_pipeline_settings(hardware, shapes.distribution).run_memory_bytes, min_bytes));
@@ -141,14 +150,15 @@ std::uint32_t choose_bucket_step_count(std::span<const pb::NodeHardware> nodes, 
       std::clamp(static_cast<std::size_t>(range_bytes) / shapes.merge.target_count / kMinBucketBytesPerHolder,
                  kMinUsualStepCount, kMaxUsualStepCount);
   const auto needed_count =
-      static_cast<std::size_t>(kBufferedStepCount * range_bytes / (kMaxRunMemoryFraction * run_bytes));
+      static_cast<std::size_t>(get_buffered_bytes(shapes.merge) / (kMaxRunMemoryFraction * run_bytes));
   auto step_count =
       static_cast<std::uint32_t>(std::min<std::size_t>(std::max(usual_count, needed_count), kMaxBucketStepCount));
   // What fits also depends on each node's disks.
   const auto fits = [&](const pb::NodeHardware& node) {
     return fit_holder_settings(node, shapes, step_count).has_value();
   };
-  while (step_count > 1 && !std::ranges::all_of(nodes, fits)) step_count /= 2;
+  while (step_count > 1 && !std::ranges::all_of(nodes, fits))
+    step_count = shapes.merge.largest_range_factor > 0 ? step_count * 7 / 8 : step_count / 2;
   choose_holder_settings(hardware, shapes, step_count);
   return step_count;
 }

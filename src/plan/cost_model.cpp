@@ -106,6 +106,8 @@ RoundPrediction predict_round(std::span<const pb::NodeHardware> hardware, const 
   std::vector<double> range_sizes =
       scenario.has_equal_ranges ? std::vector(node_count, sorted_bytes / static_cast<double>(node_count))
                                 : choose_range_sizes(receivers, shape, scenario, route, sorted_bytes, sorted_bytes);
+  range_sizes[0] =
+      std::max(range_sizes[0], shape.largest_range_factor * sorted_bytes / static_cast<double>(node_count));
   std::vector<pb::RoundCosts> costs;
   std::vector<RangeComposition> ranges;
   for (std::size_t index = 0; index < node_count; ++index) {
@@ -302,7 +304,7 @@ pb::Prediction compare_with_groups(std::span<const pb::NodeHardware> nodes, cons
   } else if (shape.has_stalled) {
     choice.set_exchange_route(pb::ExchangeRoute::grouped);
     choice.set_exchange_reason("faults have ended several rounds before they made progress");
-  } else if (fault_count < kMinExpectedFaultCount) {
+  } else if (fault_count < kMinExpectedFaultCount && shape.largest_range_factor == 0) {
     choice.set_exchange_reason("a fault is unlikely in so short a sort");
   } else if (shape.presorted_fraction > 0) {
     choice.set_exchange_reason("sorted input is read only once");

@@ -70,6 +70,13 @@ GroupPrediction predict_groups(std::span<const pb::NodeHardware> nodes, std::spa
       sort.costs, Work{.first_read = 1, .rebuild = 1, .exchange = 1, .spill = spilled_fraction}, kGroupDiskTimeFactor);
   sort.merge = predict_time(get_costs(pb::merge_round),
                             Work{.second_read = spilled_fraction, .exchange = 1, .output = 1}, kGroupDiskTimeFactor);
+  if (shape.largest_range_factor > 0) {
+    // Its records come from all holders, so its owner only receives and writes them.
+    const WorkTime largest = predict_time(
+        models.front().get_group_costs(shape.largest_range_factor * range_bytes, pb::merge_round, ratio > 1),
+        Work{.exchange = 1, .output = 1}, kGroupDiskTimeFactor);
+    if (largest.seconds > sort.merge.seconds) sort.merge = {largest.seconds, largest.bottleneck, sort.merge.disk_bytes};
+  }
   sort.merge.seconds += predict_round_change_seconds(nodes.size());
   return sort;
 }

@@ -120,6 +120,7 @@ RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortS
                    .has_input_replicas = shape.input_replica_count > 1,
                    .compression_ratio = shape.input_compression_ratio,
                    .may_reread = route == pb::ExchangeRoute::deferred};
+  round.largest_range_factor = shape.largest_range_factor;
   round.page_bytes =
       choose_page_bytes(round, std::ranges::min_element(nodes, {}, &pb::NodeHardware::memory_bytes)->memory_bytes());
   if (shape.has_output_parity) {
@@ -262,7 +263,7 @@ pb::ResourceUse NodeModel::get_first_read_use() const {
   pb::ResourceUse use;
   add_scan(use);
   const double seek_factor =
-      1 + static_cast<double>(settings_.seek_bytes) * shape_.input_compression_ratio / get_extent_bytes();
+      1 + static_cast<double>(settings_.seek_bytes) * shape_.input_compression_ratio / get_scan_request_bytes();
   use.set_slowest_disk(conditions_.cluster_read_seconds * seek_factor / shape_.input_compression_ratio);
   // The faster disks spend the rest of that time on the input of the slower ones.
   if (shape_.has_protected_input()) use.set_disks(use.slowest_disk());
@@ -363,7 +364,7 @@ pb::ResourceUse NodeModel::get_output_use(double range_bytes) const {
 
 void NodeModel::add_scan(pb::ResourceUse& use) const {
   const double ratio = shape_.input_compression_ratio;
-  add_reads(conditions_.input_bytes / ratio, get_extent_bytes() / ratio, use);
+  add_reads(conditions_.input_bytes / ratio, get_scan_request_bytes() / ratio, use);
   if (ratio > 1) add_codec_seconds(0, conditions_.input_bytes, use);
   add_core_seconds(get_cpu_seconds(conditions_.input_bytes, kScanPerByte, kScanPerRecord), use);
 }

@@ -82,6 +82,7 @@ class NodeModel {
 
   bool has_presorted_input() const { return round_shape_.may_reread && shape_.presorted_fraction > 0; }
   double get_read_rate(double request_bytes) const;
+  double get_scan_request_bytes() const { return std::min(get_extent_bytes(), shape_.mean_input_file_bytes); }
   double get_extent_bytes() const { return static_cast<double>(settings_.chunks_per_extent * settings_.chunk_bytes); }
   double get_tagged_factor() const { return 1 + static_cast<double>(record::kOrdinalSize) / shape_.record_size; }
   // `nanoseconds_per_byte` applies to `bytes`, and `nanoseconds_per_record` to the records in them.

@@ -60,6 +60,8 @@ struct RoundShape {
   // In those, the groups or members among which a sender divides its records, and the memory of the bucket store.
   std::size_t target_count = 0;
   std::size_t bucket_store_bytes = 0;
+  // As in SortShape. It affects only the bucket store.
+  double largest_range_factor = 0;
   bool may_compress_runs = true;
 
   std::size_t get_input_record_size() const { return input_record_size > 0 ? input_record_size : record_size; }

@@ -19,6 +19,8 @@ struct SortShape {
   std::uint32_t input_record_size = 0;
   std::size_t filter_bytes = 0;
   std::uint32_t input_replica_count = 1;
+  // Each input file costs a seek.
+  double mean_input_file_bytes = HUGE_VAL;
   // The size of the input's records divided by their stored size. At least 1.
   double input_compression_ratio = 1;
   bool compresses_output = false;
@@ -52,6 +54,8 @@ struct SortShape {
   std::uint32_t presorted_input_count = 1;
   // The lost nodes for whose recovery the sort reserves space. Zero once it has been admitted.
   std::uint32_t covered_loss_count = 0;
+  // Unless zero, one range may not be divided, and has this multiple of the mean size.
+  double largest_range_factor = 0;
   // The range of a lost node goes to one other node as a whole.
   bool has_prescribed_ranges = false;
 
