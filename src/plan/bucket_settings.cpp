@@ -146,9 +146,9 @@ std::uint32_t choose_bucket_step_count(std::span<const pb::NodeHardware> nodes, 
   const pb::NodeHardware& hardware = *std::ranges::min_element(nodes, {}, &pb::NodeHardware::memory_bytes);
   const double range_bytes = get_tagged_bytes(shapes.merge, shapes.merge.get_range_bytes());
   const auto run_bytes = static_cast<double>(choose_pipeline_settings(hardware, shapes.merge).run_memory_bytes);
-  const std::size_t usual_count =
-      std::clamp(static_cast<std::size_t>(range_bytes) / shapes.merge.target_count / kMinBucketBytesPerHolder,
-                 kMinUsualStepCount, kMaxUsualStepCount);
+  const std::size_t usual_count = std::clamp(static_cast<std::size_t>(range_bytes / shapes.merge.compression_ratio) /
+                                                 shapes.merge.target_count / kMinBucketBytesPerHolder,
+                                             kMinUsualStepCount, kMaxUsualStepCount);
   const auto needed_count =
       static_cast<std::size_t>(get_buffered_bytes(shapes.merge) / (kMaxRunMemoryFraction * run_bytes));
   auto step_count =

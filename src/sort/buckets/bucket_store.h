@@ -35,6 +35,8 @@ struct BucketStoreSettings {
   // Applies while the expected records exceed the memory.
   CompressionMode compression = CompressionMode::kAuto;
 
+  // Returns the size of a buffer that can take the read of any one frame.
+  std::size_t get_min_read_bytes() const { return std::max(page_bytes, kMaxSegmentFrameBytes) + kIoAlignment; }
   // Returns the pages that can be in use outside of segments, which cannot be spilled.
   std::size_t get_min_page_count() const {
     return step_count * (lane_count + segment_page_count - 1) + 2 * lane_count * segment_page_count;
@@ -53,7 +55,7 @@ class Segment {
   // Returns the offset of a frame, or the end of the last if `frame_index` is the number of frames.
   std::size_t get_frame_offset(std::size_t frame_index) const;
   // Returns the size of an aligned read of the frames from `first_index` up to `end_index`. For one frame it is at most
-  // the size of a page plus kIoAlignment.
+  // BucketStoreSettings::get_min_read_bytes().
   std::size_t get_read_bytes(std::size_t first_index, std::size_t end_index) const;
 
  private:

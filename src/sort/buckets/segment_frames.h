@@ -49,6 +49,7 @@ class SegmentPacker {
   CompressionPolicy policy_;
   record::FrameEncoding encoding_ = record::FrameEncoding::kColumns;
   std::size_t encoded_count_ = 0;
+  std::vector<std::byte> joined_records_;
 };
 
 }  // namespace pipesort::sort

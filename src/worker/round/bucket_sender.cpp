@@ -20,7 +20,7 @@ BucketSender::BucketSender(Round& round, exchange::Exchange& exchange, const std
       store_(round.holder->get_store()),
       buffers_(std::in_place, round.context.storage.arena, round.context.disks->get_disk_count(),
                ChunkBuffers::Sizes{std::max(storage::get_read_capacity(round.settings.chunk_bytes),
-                                            store_.get_settings().page_bytes + kIoAlignment),
+                                            store_.get_settings().get_min_read_bytes()),
                                    round.settings.chunk_buffers_per_disk},
                stop),
       lanes_(round, exchange, stop),

@@ -21,7 +21,7 @@ class NightlyScript:
         text = text.replace("--expect-files 1600", f"--expect-files {file_count}")
         self.is_in_place = is_in_place
         if is_in_place:
-            text = text.replace(" --parity", "")
+            text = text.replace(" --parity --compress", "")
         if has_export:
             export_step = re.search(r"`(run_job export .*?)`", guide).group(1)
             text = text.replace("pipesort expire", f"{export_step}\npipesort expire", 1)

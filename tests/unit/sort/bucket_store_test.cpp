@@ -98,7 +98,8 @@ class BucketStoreTest : public testing::TestWithParam<unsigned> {
     for (const SegmentRead& read :
          list_segment_reads(*store_, layout_, contents, ranges, /*max_bytes=*/20 * kKiB, /*max_gap_bytes=*/4 * kKiB)) {
       const std::shared_ptr<const Buffer> buffer = read.pages ? nullptr : read_frames(read);
-      EXPECT_LE(read.get_bytes(), 20 * kKiB);
+      EXPECT_LE(read.get_bytes(),
+                read.end_frame_index - read.first_frame_index > 1 ? 20 * kKiB : kSettings.get_min_read_bytes());
       store_->visit_frames(read, buffer.get(), [&](const StoredFrame& frame) {
         const Bytes records = record::FrameCodec::get_thread_instance().decode_frame(
             frame.bytes, format_.get_tagged_size(), frame.record_count);

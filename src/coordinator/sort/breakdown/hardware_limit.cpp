@@ -29,9 +29,11 @@ pb::ResourceLimit& add_limit(const char* resource, double bytes_per_second, doub
 
 void add_disk_limit(const plan::SortShape& shape, const StoredFractions& stored,
                     std::span<const WorkerInfo* const> workers, pb::SortBreakdown& breakdown) {
+  // In bytes of records, which are compressed there as in the input.
   double memory_bytes = 0;
   for (const WorkerInfo* worker : workers)
-    memory_bytes += static_cast<double>(plan::get_arena_bytes(worker->hardware.memory_bytes()));
+    memory_bytes += static_cast<double>(plan::get_arena_bytes(worker->hardware.memory_bytes())) /
+                    std::clamp(stored.input, 1 / plan::kMaxCompressionRatio, 1.0);
   const double unsorted_bytes = (1 - shape.presorted_fraction) * shape.get_bytes();
   const double overflow_bytes =
       unsorted_bytes > 0 ? stored.input * unsorted_bytes * get_overflow_factor(memory_bytes / unsorted_bytes) : 0;
@@ -71,7 +73,7 @@ void add_link_limit(const plan::SortShape& shape, const StoredFractions& stored,
   }
   if (workers.size() < 2) return;
   const double remote_fraction = 1 - 1 / static_cast<double>(workers.size());
-  add_limit("links", rate, remote_fraction * (1 - shape.presorted_fraction) * shape.get_bytes(),
+  add_limit("links", rate, stored.input * remote_fraction * (1 - shape.presorted_fraction) * shape.get_bytes(),
             stored.output * get_protection_factor(shape) * shape.get_bytes(), breakdown);
 }
 
@@ -90,7 +92,7 @@ void add_uplink_limit(const plan::SortShape& shape, const StoredFractions& store
   }
   // One copy outside the rack is enough to survive its loss.
   const double protection_factor = shape.is_protection_inside_racks ? 0 : std::min(1.0, get_protection_factor(shape));
-  add_limit("uplinks", rate, remote_fraction * (1 - shape.presorted_fraction) * shape.get_bytes(),
+  add_limit("uplinks", rate, stored.input * remote_fraction * (1 - shape.presorted_fraction) * shape.get_bytes(),
             stored.output * protection_factor * shape.get_bytes(), breakdown);
 }
 
