@@ -20,6 +20,8 @@ constexpr double kCoordinationSeconds = 0.03;
 constexpr double kCoordinationSecondsPerNode = 0.001;
 // The markers of one step of rereading. They make it a loss for a sort that takes a fraction of a second.
 constexpr double kMarkerSeconds = 0.005;
+// With compressed input, rereading stays possible if that costs less than this factor.
+constexpr double kRereadingTolerance = 1.05;
 // The largest range relative to its planned size.
 constexpr double kRangeImbalance = 1.01;
 
@@ -44,6 +46,8 @@ struct RoundPrediction {
   // Of the member with the largest range.
   RoundWork work{{}, {}};
   SpillEstimate spill;
+  // Some range would exceed the memory if its runs were not compressed.
+  bool needs_compression = false;
 };
 
 void validate_factor(std::string_view name, double value) {
@@ -110,14 +114,17 @@ RoundPrediction predict_round(std::span<const pb::NodeHardware> hardware, const 
       std::max(range_sizes[0], shape.largest_range_factor * sorted_bytes / static_cast<double>(node_count));
   std::vector<pb::RoundCosts> costs;
   std::vector<RangeComposition> ranges;
+  bool needs_compression = false;
   for (std::size_t index = 0; index < node_count; ++index) {
     range_sizes[index] = std::min(sorted_bytes, range_sizes[index] * kRangeImbalance);
     costs.push_back(nodes[index].get_costs(range_sizes[index]));
     costs.back().mutable_exchange()->set_slow_sender(scenario.slow_sender_seconds * shape.sorted_fraction);
     ranges.push_back(nodes[index].describe_range(range_sizes[index]));
+    needs_compression |= ranges.back().retained_fraction < nodes[index].get_compression_ratio();
   }
 
-  RoundPrediction round{.costs = find_limiting_costs(costs, kIgnoredNodeFraction)};
+  RoundPrediction round{.costs = find_limiting_costs(costs, kIgnoredNodeFraction),
+                        .needs_compression = needs_compression && shape.input_compression_ratio > 1};
   const RangeComposition fullest_range = std::ranges::min(ranges, {}, &RangeComposition::retained_fraction);
   const sort::RereadSchedule schedule = route == pb::ExchangeRoute::deferred
                                             ? predict_reread_schedule(round.costs, fullest_range, shape, node_count)
@@ -211,8 +218,10 @@ SortPlan plan_route(std::span<const pb::NodeHardware> nodes, const SortShape& sh
                     pb::ExchangeRoute route) {
   const RoundPrediction round =
       shape.record_count > 0 ? predict_round(nodes, shape, scenario, route) : RoundPrediction{};
-  // If the first pass sends all records, an exchange beside the merge would only take memory.
-  if (route == pb::ExchangeRoute::deferred && shape.exchange_route != route && round.work.exchange.exchange == 1) {
+  // If the first pass sends all records, an exchange beside the merge would only take memory. A member that is short of
+  // CPU does not compress its runs, though, and rereading compressed input is then far cheaper than spilling.
+  if (route == pb::ExchangeRoute::deferred && shape.exchange_route != route && round.work.exchange.exchange == 1 &&
+      !round.needs_compression) {
     return plan_route(nodes, shape, scenario, pb::ExchangeRoute::direct);
   }
   std::function<WorkTime(const pb::Prediction&)> predict_loss;
@@ -245,7 +254,8 @@ pb::ExchangeRoute choose_exchange_route(std::span<const pb::NodeHardware> nodes,
   const double direct_seconds =
       request == pb::ExchangeRoute::deferred ? HUGE_VAL : predict_seconds(pb::ExchangeRoute::direct);
   const double deferred_seconds = predict_seconds(pb::ExchangeRoute::deferred);
-  return deferred_seconds < direct_seconds ? pb::ExchangeRoute::deferred : pb::ExchangeRoute::direct;
+  const double tolerance = shape.input_compression_ratio > 1 ? kRereadingTolerance : 1;
+  return deferred_seconds < tolerance * direct_seconds ? pb::ExchangeRoute::deferred : pb::ExchangeRoute::direct;
 }
 
 // Returns nothing if the route does not fit in memory.

@@ -61,6 +61,7 @@ constexpr std::size_t kDistributionPageSetBytes = 512 * kKiB;
 constexpr double kPartitionRate = 800e6;
 constexpr double kCompressingPartitionRate = 300e6;
 constexpr double kSortRate = 200e6;
+constexpr double kCompressingSortRate = 100e6;
 // Output bytes per second that one thread merges and checks, with the same slack.
 constexpr double kMergeRate = 700e6;
 // At higher ratios, more threads would only take memory.
@@ -216,12 +217,13 @@ void choose_threads(const pb::NodeHardware& hardware, const DiskSummary& disks, 
                     const RoundShape& shape, PipelineSettings& settings) {
   const double record_rate = disks.total_rate * std::min(shape.compression_ratio, kMaxThreadCompressionRatio);
   // Frames are decoded by the partition threads, and those also compress the pages of the exchange.
-  const double partition_rate =
-      shape.compression_ratio >= record::kMinPageRatio ? kCompressingPartitionRate : kPartitionRate;
+  const bool is_compressed = shape.compression_ratio >= record::kMinPageRatio;
+  const double partition_rate = is_compressed ? kCompressingPartitionRate : kPartitionRate;
+  const double sort_rate = is_compressed ? kCompressingSortRate : kSortRate;
   // Each further thread takes memory from retained runs.
   const std::size_t max_thread_count = std::min<std::size_t>(hardware.thread_count(), arena_bytes / (64 * kMiB));
   settings.partition_thread_count = choose_thread_count(record_rate, partition_rate, max_thread_count / 2);
-  settings.sort_thread_count = choose_thread_count(record_rate, kSortRate, max_thread_count);
+  settings.sort_thread_count = choose_thread_count(record_rate, sort_rate, max_thread_count);
   settings.merge_thread_count = choose_thread_count(record_rate, kMergeRate, max_thread_count / 2);
   // Each partition thread holds a chunk, and the disks' own buffers suffice for two.
   settings.chunk_buffers_per_disk += subtract_saturating(settings.partition_thread_count, 2) / disks.count;

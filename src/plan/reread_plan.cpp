@@ -61,10 +61,11 @@ double estimate_clustering_margin(std::span<const pb::SampleSummary> summaries, 
 }
 
 // The other members can spill while they wait for the first pass of a disk that has slowed since its calibration.
-void add_slow_disks(std::span<const pb::SampleSummary> summaries, pb::ResourceUse& first_read) {
+void add_slow_disks(std::span<const pb::SampleSummary> summaries, const SortShape& shape, pb::ResourceUse& first_read) {
   for (const pb::SampleSummary& summary : summaries) {
     if (summary.capacity().has_other_sources()) continue;
-    first_read.set_slowest_disk(std::max(first_read.slowest_disk(), summary.capacity().scan_seconds()));
+    first_read.set_slowest_disk(
+        std::max(first_read.slowest_disk(), summary.capacity().scan_seconds() / shape.input_compression_ratio));
   }
 }
 
@@ -144,7 +145,7 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   plan.set_output_disk_factor(shape.output_replica_count + shape.output_parity_fraction);
   plan.set_is_forced(shape.exchange_route == pb::ExchangeRoute::deferred);
   *plan.mutable_costs() = compress_runs(costs, 1);
-  add_slow_disks(summaries, *plan.mutable_costs()->mutable_first_read());
+  add_slow_disks(summaries, shape, *plan.mutable_costs()->mutable_first_read());
   plan.set_retained_fraction(std::ranges::min(limits, {}, &sort::RereadLimits::retained_fraction).retained_fraction *
                              (1 - estimate_clustering_margin(summaries, total_count)));
   const double early_capacity_fraction = find_early_capacity_fraction(summaries, record_counts, shape);

@@ -1,6 +1,7 @@
 #include "storage/partition/framed_partition_reader.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace pipesort::storage {
 namespace {
@@ -17,6 +18,7 @@ FramedPartitionReader::FramedPartitionReader(const StorageContext& context, Part
                                              const WorkerAddresses& addresses, const std::stop_token& stop,
                                              std::uint64_t window_bytes)
     : window_record_count_(divide_rounding_up(window_bytes, options.record_size)),
+      cache_(options.frame_indexes),
       unread_extents_(extents.begin(), extents.end()),
       decoder_(options.record_size) {
   ExtentReader::Plan plan;
@@ -26,6 +28,7 @@ FramedPartitionReader::FramedPartitionReader(const StorageContext& context, Part
     const pb::DataFile& file = partition.files(static_cast<int>(extent.file_index));
     const record::FramedFileShape& shape = shapes_[extent.file_index] =
         make_file_info(options.dataset_id, file.id(), options.record_size, file).get_framed_shape();
+    file_ids_[extent.file_index] = file.id();
     const std::size_t frame_size = shape.frame_record_count * shape.record_size;
     max_frame_size = std::max(max_frame_size, frame_size);
     record_bytes += extent.record_count * shape.record_size;
@@ -40,6 +43,7 @@ FramedPartitionReader::FramedPartitionReader(const StorageContext& context, Part
   options.memory_bytes =
       std::max(options.memory_bytes / 2, subtract_saturating(options.memory_bytes, kOutputBufferCount * output_bytes));
   plan.extents = choose_window();
+  if (plan.extents.empty()) plan.extents = start_window();
   reader_.emplace(context, options, partition, plan, addresses, stop);
 }
 
@@ -58,39 +62,49 @@ std::vector<StoredExtent> FramedPartitionReader::choose_window() {
     extent.record_count -= count;
     if (extent.record_count == 0) unread_extents_.pop_front();
   }
-  index_slices_.clear();
+  indexes_.clear();
   std::vector<StoredExtent> stored_extents;
   for (const auto& [file_index, range] : file_ranges) {
-    const record::IndexSlice& slice = index_slices_[file_index] =
+    const record::IndexSlice slice =
         record::locate_index_slice(shapes_.at(file_index), range.first_record, range.record_count);
+    if (auto index = cache_ != nullptr ? cache_->find_index(file_ids_.at(file_index), slice) : nullptr) {
+      indexes_[file_index] = std::move(index);
+      continue;
+    }
+    index_slices_[file_index] = slice;
     stored_extents.push_back({file_index, slice.offset, slice.size});
   }
   return stored_extents;
 }
 
-void FramedPartitionReader::start_window(const std::stop_token& stop) {
-  std::map<std::uint32_t, record::FrameIndex> indexes;
-  for (const auto& [file_index, slice] : index_slices_) {
+void FramedPartitionReader::read_index_slices(const std::stop_token& stop) {
+  for (const auto& [file_index, slice] : std::exchange(index_slices_, {})) {
     std::vector<std::byte> entries;
     while (entries.size() < slice.size) {
       fill_input(stop);
       entries.insert(entries.end(), input_.begin(), input_.end());
       input_ = {};
     }
-    indexes.try_emplace(file_index, shapes_.at(file_index), slice.first_frame_index, entries);
+    indexes_[file_index] =
+        std::make_shared<record::FrameIndex>(shapes_.at(file_index), slice.first_frame_index, entries);
+    if (cache_ != nullptr) cache_->add_index(file_ids_.at(file_index), slice, indexes_[file_index]);
   }
+}
+
+std::vector<StoredExtent> FramedPartitionReader::start_window() {
+  const auto indexes = std::move(indexes_);
   // The reader gets the slices of the next window first, and so has its frames to request before these end.
   const std::vector<Extent> window = std::move(window_);
   std::vector<StoredExtent> stored_extents = choose_window();
   preceding_bytes_ = std::exchange(following_bytes_, 0);
   for (const Extent& extent : window) {
     const record::FrameRange range =
-        indexes.at(extent.file_index).locate_records(extent.first_record, extent.record_count);
+        indexes.at(extent.file_index)->locate_records(extent.first_record, extent.record_count);
     decoder_.add_frames(range.frames);
     stored_extents.push_back({extent.file_index, range.offset, range.size});
     following_bytes_ += range.size;
   }
-  reader_->add_extents(stored_extents);
+  return stored_extents;
 }
 
 void FramedPartitionReader::fill_input(const std::stop_token& stop) {
@@ -106,7 +120,8 @@ Buffer FramedPartitionReader::read_next(const std::stop_token& stop) {
   std::size_t size = 0;
   while (true) {
     if (!window_.empty() && preceding_bytes_ == 0) {
-      start_window(stop);
+      read_index_slices(stop);
+      reader_->add_extents(start_window());
       continue;
     }
     if (decoder_.get_next_size() == 0 || size + decoder_.get_next_size() > output.capacity()) break;

@@ -8,6 +8,7 @@
 #include "record/frames/frame_decoder.h"
 #include "storage/files/manifest_layout.h"
 #include "storage/partition/extent_reader.h"
+#include "storage/partition/frame_index_cache.h"
 #include "util/concurrency/buffer_pool.h"
 
 namespace pipesort::storage {
@@ -24,22 +25,28 @@ class FramedPartitionReader {
 
   // It must not be called again after an exception.
   Buffer read_next(const std::stop_token& stop);
+  // Takes the index slices of the next window from the reader, which must have no frames before them.
+  void read_index_slices(const std::stop_token& stop);
 
  private:
-  // Moves the first of unread_extents_ to window_, and returns where their index slices lie.
+  // Moves the first of unread_extents_ to window_, and returns where their index slices lie, unless cached.
   std::vector<StoredExtent> choose_window();
-  // Takes the index slices of window_ from the reader, and requests its frames.
-  void start_window(const std::stop_token& stop);
+  // Passes the frames of window_ to the decoder, and returns what the reader has to deliver next.
+  std::vector<StoredExtent> start_window();
   // Makes input_ nonempty.
   void fill_input(const std::stop_token& stop);
 
   const std::uint64_t window_record_count_;
+  FrameIndexCache* const cache_;
   // By file index, for the files that are read.
+  std::map<std::uint32_t, std::uint64_t> file_ids_;
   std::map<std::uint32_t, record::FramedFileShape> shapes_;
   std::deque<Extent> unread_extents_;
   // The window whose frames have not been requested yet.
   std::vector<Extent> window_;
+  // Each of its files is in one of these two.
   std::map<std::uint32_t, record::IndexSlice> index_slices_;
+  std::map<std::uint32_t, std::shared_ptr<const record::FrameIndex>> indexes_;
   // The unread bytes of the frames before those slices in the reader, and after them.
   std::uint64_t preceding_bytes_ = 0;
   std::uint64_t following_bytes_ = 0;

@@ -54,6 +54,10 @@ PartitionReader::PartitionReader(const StorageContext& context, const Options& o
 
 PartitionReader::~PartitionReader() = default;
 
+void PartitionReader::load_frame_indexes(const std::stop_token& stop) {
+  if (framed_reader_) framed_reader_->read_index_slices(stop);
+}
+
 Buffer PartitionReader::read_next(const std::stop_token& stop) {
   return framed_reader_ ? framed_reader_->read_next(stop) : plain_reader_->read_next(stop);
 }

@@ -57,6 +57,17 @@ TEST_F(LargeSortModelTest, PlainOutputOfCompressedInputGainsLess) {
   EXPECT_THAT(predict().seconds(), AllOf(Ge(1.5 * compressed_seconds), Le(0.8 * plain_seconds)));
 }
 
+TEST_F(LargeSortModelTest, RereadingStaysPossibleIfOnlyCompressedRunsFitInMemory) {
+  compress_datasets(2.6);
+  shape_.may_use_groups = false;
+  scenario_.uplinks.clear();
+  shape_.record_count = 400'000'000'000;
+  EXPECT_EQ(predict().exchange_route(), pb::deferred);
+  EXPECT_EQ(plan_sort(nodes_, shape_).early_fraction, 1);
+  shape_.record_count /= 4;
+  EXPECT_EQ(predict().exchange_route(), pb::direct);
+}
+
 TEST_F(LargeSortModelTest, NeededCoresAreTheFewestThatComeNearTheTimeOfMany) {
   const std::uint32_t plain_count = count_needed_cores(nodes_, shape_, scenario_);
   compress_datasets(2.6);

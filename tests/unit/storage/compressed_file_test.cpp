@@ -159,6 +159,16 @@ TEST_P(CompressedFileTest, StripesThatAreNotWholeFramesAreReadInWindowsOfAnySize
     ASSERT_TRUE(read_partition(*peer, partition, {0, record_size, first, count, 200 * kKiB + random() % (4 * kMiB)}) ==
                 get_records(first, count));
   }
+  FrameIndexCache cache;
+  for (int attempt = 0; attempt < 60; ++attempt) {
+    const auto [first, count] = choose_range();
+    const PartitionReader::Options options{.record_size = record_size,
+                                           .first_record = first,
+                                           .record_count = count,
+                                           .memory_bytes = kMiB,
+                                           .frame_indexes = &cache};
+    ASSERT_TRUE(read_partition(*peer, partition, options) == get_records(first, count));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, CompressedFileTest, testing::Values(17, 100, 1001, 150'000));
