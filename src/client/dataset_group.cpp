@@ -12,6 +12,7 @@ namespace pipesort::client {
 namespace {
 
 constexpr std::size_t kLookupReaderBytes = 32 * kMaxFetchBytes;
+constexpr std::size_t kFrameIndexReaderBytes = kMiB;
 constexpr std::size_t kLeaseThreadCount = 16;
 constexpr int kMaxListingCount = 5;
 
@@ -111,7 +112,8 @@ std::unique_ptr<storage::PartitionReader> DatasetGroup::create_reader(
                                                   .first_record = first_record,
                                                   .record_count = record_count,
                                                   .memory_bytes = memory_bytes,
-                                                  .parity = sources.parity};
+                                                  .parity = sources.parity,
+                                                  .frame_indexes = &frame_indexes_};
   return std::make_unique<storage::PartitionReader>(context_, options, partition, sources.addresses, stop);
 }
 
@@ -142,8 +144,13 @@ std::vector<std::vector<FoundRecords>> DatasetGroup::select_records(const Downlo
       KeySearches searches;
       for (const std::unique_ptr<PinnedDataset>& dataset : datasets_) {
         const std::shared_ptr<const Sources> sources = dataset->get_sources();
-        searches.emplace_back(*sources->manifest,
-                              [this, sources](auto&&... arguments) { return read_range(*sources, arguments...); });
+        searches.emplace_back(
+            *sources->manifest, [this, sources](auto&&... arguments) { return read_range(*sources, arguments...); },
+            [this, sources](const pb::Partition& partition, std::uint64_t first_record, std::uint64_t record_count,
+                            const std::stop_token& read_stop) {
+              create_reader(*sources, partition, first_record, record_count, kFrameIndexReaderBytes, read_stop)
+                  ->load_frame_indexes(read_stop);
+            });
       }
       search(searches);
     };

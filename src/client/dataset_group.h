@@ -2,6 +2,7 @@
 
 #include "client/pinned_dataset.h"
 #include "client/record_selection.h"
+#include "storage/partition/frame_index_cache.h"
 
 namespace pipesort::client {
 
@@ -56,6 +57,7 @@ class DatasetGroup {
   const storage::StorageContext& context_;
   Datasets datasets_;
   pb::DatasetHeader header_;
+  mutable storage::FrameIndexCache frame_indexes_;
 };
 
 }  // namespace pipesort::client

@@ -54,11 +54,12 @@ struct KeySearch::Bound {
   }
 };
 
-KeySearch::KeySearch(const pb::Manifest& manifest, RecordFetcher fetch_records)
+KeySearch::KeySearch(const pb::Manifest& manifest, RecordFetcher fetch_records, FrameLocator locate_frames)
     : manifest_(manifest),
       record_size_(manifest.header().record_size()),
       fields_(record::convert_key_fields(manifest.header().key())),
-      fetch_records_(std::move(fetch_records)) {}
+      fetch_records_(std::move(fetch_records)),
+      locate_frames_(std::move(locate_frames)) {}
 
 FoundRecords KeySearch::find_records(const KeyRange& range, int partition_index, const std::stop_token& stop) {
   const pb::Partition& partition = manifest_.partitions(partition_index);
@@ -76,7 +77,7 @@ FoundRecords KeySearch::find_records(const KeyRange& range, int partition_index,
     if (bound.min_count < bound.max_count) inner_bounds.push_back(&bound);
     for (const pb::KeyIndex& index : partition.key_indexes()) bound.add_key(index.first_record(), index.first_key());
   }
-  for (const pb::KeyIndex& index : partition.key_indexes()) narrow_by_index(index, bounds, stop);
+  for (const pb::KeyIndex& index : partition.key_indexes()) narrow_by_index(partition, index, bounds, stop);
 
   const auto is_short = [&](const Bound& first, const Bound& last) {
     return (last.max_count - first.min_count) * record_size_ <= kMaxFetchBytes;
@@ -100,7 +101,8 @@ FoundRecords KeySearch::find_records(const KeyRange& range, int partition_index,
   return found;
 }
 
-void KeySearch::narrow_by_index(const pb::KeyIndex& index, Bounds& bounds, const std::stop_token& stop) {
+void KeySearch::narrow_by_index(const pb::Partition& partition, const pb::KeyIndex& index, Bounds& bounds,
+                                const std::stop_token& stop) {
   const storage::KeyIndexLayout layout(fields_, index);
   const std::uint64_t stride = index.stride_record_count();
   // Reads `count` keys from position `first` of the file on. They belong to every `step`-th record from `first_record`
@@ -127,8 +129,10 @@ void KeySearch::narrow_by_index(const pb::KeyIndex& index, Bounds& bounds, const
       if (!leaf_index) continue;
       const std::uint64_t leaf_count = find_leaf(bounds[1]) == *leaf_index + 1 ? 2 : 1;
       const std::uint64_t first = *leaf_index * layout.keys_per_leaf;
-      search_file(first, std::min(leaf_count * layout.keys_per_leaf, layout.key_count - first),
-                  index.first_record() + first * stride, stride);
+      const std::uint64_t count = std::min(leaf_count * layout.keys_per_leaf, layout.key_count - first);
+      // Its destructor waits. An error is left to the read of the records.
+      const std::future<void> locating = start_locating_frames(partition, index, first, count, stop);
+      search_file(first, count, index.first_record() + first * stride, stride);
     }
   } catch (const UnavailableError& error) {
     spdlog::debug("key_index_unreadable error={}", quote_log_value(error.what()));
@@ -137,6 +141,19 @@ void KeySearch::narrow_by_index(const pb::KeyIndex& index, Bounds& bounds, const
     const MutexLock lock(mutex_);
     for (const pb::Replica& replica : index.file().replicas()) silent_workers_.insert(replica.worker());
   }
+}
+
+std::future<void> KeySearch::start_locating_frames(const pb::Partition& partition, const pb::KeyIndex& index,
+                                                   std::uint64_t first_key, std::uint64_t key_count,
+                                                   const std::stop_token& stop) {
+  if (!locate_frames_ || !partition.files(0).has_frames()) return {};
+  const MutexLock lock(mutex_);
+  if (located_leaves_.size() == kMaxCachedReadCount) located_leaves_.clear();
+  if (!located_leaves_.emplace(index.file().id(), first_key).second) return {};
+  const std::uint64_t stride = index.stride_record_count();
+  // A search also reads the record of the next leaf's first key.
+  return std::async(std::launch::async, locate_frames_, std::cref(partition), index.first_record() + first_key * stride,
+                    key_count * stride + 1, stop);
 }
 
 std::shared_future<std::string> KeySearch::fetch_index_bytes(const pb::DataFile& file, std::uint64_t offset,

@@ -28,8 +28,12 @@ class KeySearch {
   using RecordFetcher = std::function<std::string(const pb::Partition& partition, std::uint64_t first_record,
                                                   std::uint64_t record_count, const std::stop_token& stop)>;
 
-  // `manifest` must outlive the object.
-  KeySearch(const pb::Manifest& manifest, RecordFetcher fetch_records);
+  // Prepares a later fetch of some of these records from compressed files, so that it takes only one read.
+  using FrameLocator = std::function<void(const pb::Partition& partition, std::uint64_t first_record,
+                                          std::uint64_t record_count, const std::stop_token& stop)>;
+
+  // `manifest` must outlive the object. `locate_frames` may be empty, and runs on another thread beside an index read.
+  KeySearch(const pb::Manifest& manifest, RecordFetcher fetch_records, FrameLocator locate_frames = {});
 
   // Takes three reads if the range is short and lies within one index, and none if the partition lies entirely inside
   // or outside it. Throws CorruptionError if the records contradict an index, and the errors of the fetcher.
@@ -39,7 +43,12 @@ class KeySearch {
   struct Bound;
   using Bounds = std::array<Bound, 2>;
 
-  void narrow_by_index(const pb::KeyIndex& index, Bounds& bounds, const std::stop_token& stop);
+  void narrow_by_index(const pb::Partition& partition, const pb::KeyIndex& index, Bounds& bounds,
+                       const std::stop_token& stop);
+  // Starts to locate the frames of the records that a leaf covers, unless that is needless or has been done.
+  std::future<void> start_locating_frames(const pb::Partition& partition, const pb::KeyIndex& index,
+                                          std::uint64_t first_key, std::uint64_t key_count,
+                                          const std::stop_token& stop);
   // Returns a byte range of an index file from the cache. Throws UnavailableError, also on later calls.
   std::shared_future<std::string> fetch_index_bytes(const pb::DataFile& file, std::uint64_t offset, std::size_t size,
                                                     const std::stop_token& stop);
@@ -52,7 +61,10 @@ class KeySearch {
   const std::size_t record_size_;
   const std::vector<record::KeyField> fields_;
   const RecordFetcher fetch_records_;
+  const FrameLocator locate_frames_;
   Mutex mutex_;
+  // The file IDs and first keys of the leaves whose frames have been located.
+  std::set<std::pair<std::uint64_t, std::uint64_t>> located_leaves_ GUARDED_BY(mutex_);
   // By file ID, offset and size.
   std::map<std::array<std::uint64_t, 3>, std::shared_future<std::string>> index_cache_ GUARDED_BY(mutex_);
   // No further index is fetched from these, because each attempt could wait until failure_timeout.

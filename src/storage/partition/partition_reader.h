@@ -11,6 +11,7 @@ namespace pipesort::storage {
 
 class ExtentReader;
 class FramedPartitionReader;
+class FrameIndexCache;
 class ParitySources;
 
 // Returns a partition that consists of `file`, for reading one file.
@@ -31,6 +32,8 @@ class PartitionReader {
     std::shared_ptr<ParitySources> parity;
     // If false, only files without a local replica are rebuilt, and `parity` may lack groups of the others.
     bool can_fail_over_to_parity = true;
+    // May be null. It must outlive the reader.
+    FrameIndexCache* frame_indexes = nullptr;
   };
 
   // Replicas on workers that are neither local nor in `addresses` are skipped, so an empty map means local reads only.
@@ -45,6 +48,8 @@ class PartitionReader {
   // UnavailableError. Also throws InvalidRecordError, CorruptionError for a malformed frame, and CancelledError. Do not
   // call it again after an exception.
   Buffer read_next(const std::stop_token& stop);
+  // Only puts the frame indexes for the first records into the cache of the options. Throws like read_next().
+  void load_frame_indexes(const std::stop_token& stop);
 
  private:
   // One of the two is set.

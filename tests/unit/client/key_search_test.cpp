@@ -113,6 +113,29 @@ class KeySearchTest : public testing::Test {
   pb::Manifest manifest;
 };
 
+TEST_F(KeySearchTest, FramesOfACompressedPartitionAreLocatedBesideTheLeafOnce) {
+  manifest.mutable_partitions(0)->mutable_files(0)->mutable_frames();
+  // Read after the search has waited for the thread that adds to it.
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> located_ranges;
+  int located_read_count = 0;
+  KeySearch search(
+      manifest,
+      [&](const pb::Partition& partition, std::uint64_t first, std::uint64_t count, const std::stop_token&) {
+        const auto contains_read = [&](const auto& range) {
+          return range.first <= first && first + count <= range.second;
+        };
+        if (partition.files(0).id() == 0 && std::ranges::any_of(located_ranges, contains_read)) ++located_read_count;
+        return files.at(partition.files(0).id()).substr(first * kRecordSize, count * kRecordSize);
+      },
+      [&](const pb::Partition&, std::uint64_t first, std::uint64_t count, const std::stop_token&) {
+        located_ranges.emplace_back(first, first + count);
+      });
+  for (std::size_t index = 1000; index < 200'000; index += 1000)
+    search.find_records(KeyRange(manifest.header(), {{format_key(keys[index])}}), 0, {});
+  EXPECT_EQ(located_read_count, 199);
+  EXPECT_LE(located_ranges.size(), 10);
+}
+
 TEST_F(KeySearchTest, KeyWithinOneIndexTakesAtMostThreeReads) {
   for (const pb::KeyIndex& index : manifest.partitions(0).key_indexes()) {
     for (std::uint64_t offset = 0; offset < index.record_count(); offset += index.stride_record_count()) {
