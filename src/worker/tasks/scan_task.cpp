@@ -17,6 +17,8 @@ constexpr std::uint32_t kStripedQueueIndex = std::numeric_limits<std::uint32_t>:
 
 // Bytes per second that one thread checks, with slack for slow processors.
 constexpr double kScanThreadRate = 2e9;
+// Stored bytes per second, if it also decodes them.
+constexpr double kDecodingScanThreadRate = 300e6;
 constexpr std::uint64_t kMinScanPartBytes = 32 * kMiB;
 
 using SectionList = std::vector<const pb::Section*>;
@@ -38,12 +40,14 @@ struct ScanPart {
 
 // Returns the threads that each of `queue_count` queues needs to keep up with the disks. Hard disks get one stream,
 // because further ones would cost seeks.
-std::size_t choose_scan_thread_count(const pb::NodeHardware& hardware, std::size_t queue_count) {
+std::size_t choose_scan_thread_count(const pb::NodeHardware& hardware, const pb::Partition& content,
+                                     std::size_t queue_count) {
+  const double thread_rate =
+      std::ranges::any_of(content.files(), &pb::DataFile::has_frames) ? kDecodingScanThreadRate : kScanThreadRate;
   double disk_rate = 0;
   for (const pb::DiskRates& disk : hardware.disks())
     disk_rate += disk.is_hard_disk() ? 0 : disk.read_bytes_per_second();
-  const auto count =
-      std::min<std::size_t>(static_cast<std::size_t>(disk_rate / kScanThreadRate), hardware.thread_count());
+  const auto count = std::min<std::size_t>(static_cast<std::size_t>(disk_rate / thread_rate), hardware.thread_count());
   return std::max<std::size_t>(count / std::max<std::size_t>(queue_count, 1), 1);
 }
 
@@ -123,8 +127,8 @@ void scan_part(TaskRun& run, storage::PartitionReader::Options options, const pb
 
 pb::SectionResult scan_section(TaskRun& run, const pb::Section& section, const record::ReferenceFilter* filter,
                                std::size_t queue_count, const std::stop_token& stop) {
-  std::vector<ScanPart> parts =
-      divide_section(run, section, choose_scan_thread_count(run.get_context().hardware, queue_count));
+  std::vector<ScanPart> parts = divide_section(
+      run, section, choose_scan_thread_count(run.get_context().hardware, section.content(), queue_count));
   for (ScanPart& part : parts) part.filter = filter;
   const auto options = run.get_reader_options(queue_count * parts.size(), section.parity_sources());
   ThreadGroup threads(stop);
