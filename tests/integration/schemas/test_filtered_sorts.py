@@ -2,6 +2,7 @@
 
 import base64
 import json
+import struct
 
 import pytest
 from harness.api import Api
@@ -45,6 +46,19 @@ def test_ranges_are_balanced_by_the_kept_records(cluster, payments):
     partitions = Api(cluster).call("GET", "/v1/datasets/output/manifest")["partitions"]
     counts = [partition["tally"]["record_count"] for partition in partitions]
     assert len(counts) > 1 and max(counts) < 1.5 * sum(counts) / len(counts)
+
+
+@pytest.mark.parametrize("exchange", ["direct", "grouped"])
+def test_records_of_one_byte_and_of_one_mebibyte_give_totals_and_fields(cluster, exchange):
+    options = ["--exchange", exchange, "--replace"]
+    cluster.put_bytes("small", bytes(range(256)) * 5000, "--record-size", 1, "--record-format", "binary")
+    cluster.run("sort", "small", "output", "--key", "0:1", "--where", "0:1:uint-be > 9", "--count", *options)
+    assert cluster.get_bytes("output") == b"".join(struct.pack(">BQ", key, 5000) for key in range(10, 256))
+    records = [bytes([index % 7]) * (2**20 - 1) + bytes([index * 37 % 41]) for index in range(41)]
+    cluster.put_bytes("large", b"".join(records), "--record-size", "1MiB", "--record-format", "binary")
+    key = f"{2**20 - 1}:1"
+    cluster.run("sort", "large", "output", "--key", key, "--where", "5:1:uint-be > 0", "--fields", f"{key},0:2", *options)
+    assert cluster.get_bytes("output") == b"".join(sorted(record[-1:] + record[:2] for record in records if record[5]))
 
 
 def test_totals_have_a_schema_and_can_be_added_up_again(cluster, payments):

@@ -10,8 +10,8 @@ from harness.records import assert_same_records
 JOB_ID = "filtered"
 RECORD_COUNT = 400_000
 WORKER_COUNT = 5
-# The scan then takes over 10 s. A test lifts the limit once its fault has taken effect.
-SLOW_BANDWIDTH = "0.3MB/s"
+# The scan then takes 8 s. A test lifts the limit once its fault has taken effect.
+SLOW_BANDWIDTH = "0.5MB/s"
 WAIT_TIMEOUT_SECONDS = 120
 QUERIES = ["selection", "erasure", "unique", "totals"]
 EXCHANGES = ["direct", "deferred", "grouped"]
@@ -39,10 +39,10 @@ def prepare_query(query, payments, directory):
     return ["--where", "day <> 7", "--sum", "amount", "--count"], payments.select_totals("day <> 7"), 34
 
 
-def start_slow_sort(start_cluster, payments, put_options, sort_options):
+def start_slow_sort(start_cluster, payments, put_options, sort_options, bandwidth=SLOW_BANDWIDTH):
     cluster = start_cluster(nodes=WORKER_COUNT, disks=2, memory="64MiB", failure_timeout="3s")
     payments.put(cluster, "input", *put_options)
-    cluster.throttle_workers(SLOW_BANDWIDTH)
+    cluster.throttle_workers(bandwidth)
     cluster.run("sort", "input", "output", "--key", "merchant", "--job-id", JOB_ID, "--detach", *sort_options)
     return cluster
 
@@ -62,10 +62,14 @@ def test_result_survives_a_fault(start_cluster, payments, tmp_path, query, excha
     generator = Random(f"{query} {exchange}")
     options, expected, record_size = prepare_query(query, payments, tmp_path)
     put_options = [generator.choice(["--parity", "--replicas=2"]), generator.choice(["--compress", "--no-compress"])]
-    cluster = start_slow_sort(start_cluster, payments, put_options, [*options, "--exchange", exchange])
+    options += ["--exchange", exchange]
     if case_index % 2 == 0:
-        wait_for_records(cluster, "scanned_record_count", RECORD_COUNT // 3)
+        cluster = start_slow_sort(start_cluster, payments, put_options, options)
+        wait_for_records(cluster, "scanned_record_count", RECORD_COUNT // 5)
     else:
+        cluster = start_slow_sort(start_cluster, payments, put_options, options, bandwidth="2MB/s")
+        wait_for_records(cluster, "scanned_record_count", RECORD_COUNT // 2)
+        cluster.throttle_workers(SLOW_BANDWIDTH)
         wait_for_records(cluster, "output_record_count", 0)
     if case_index % 3 == 2:
         cluster.restart("coordinator", 0)

@@ -37,6 +37,7 @@ class BreakdownRecorder {
 
  private:
   JobTime get_time() const { return {context_.get_seconds(), context_.get_elapsed_seconds()}; }
+  void update_limits(const RoundMembers& members);
   void follow_round(const RoundMembers& members);
   void remove_inactive_members();
   pb::RoundBreakdown::Outcome find_outcome(pb::RoundBreakdown::Kind kind) const;

@@ -19,7 +19,7 @@ double GroupedRoundForecast::get_done_fraction() const {
     const pb::RoundProgress& progress = members_.get_progress(index);
     done_count += static_cast<double>(is_merge ? progress.output_record_count() : progress.scanned_record_count());
   }
-  double record_count = plan_.scanned_fraction() * static_cast<double>(parameters_.shape.record_count);
+  double record_count = plan_.scanned_fraction() * static_cast<double>(parameters_.shape.get_input_record_count());
   for (const pb::RangeCuts& cuts : plan_.reread().ranges()) record_count += static_cast<double>(cuts.record_count());
   return std::min(1.0, done_count / (record_count + 1));
 }
@@ -32,8 +32,10 @@ std::vector<MemberWork> GroupedRoundForecast::describe_members() const {
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
     if (!members_.is_active(index)) continue;
     const pb::RoundProgress& progress = members_.get_progress(index);
-    MemberWork& member = work.emplace_back(
-        MemberWork{.member_index = index, .rebuild_bytes = get_bytes(progress.pending_rebuild_record_count())});
+    MemberWork& member =
+        work.emplace_back(MemberWork{.member_index = index,
+                                     .rebuild_bytes = static_cast<double>(progress.pending_rebuild_record_count() *
+                                                                          parameters_.shape.get_input_record_size())});
     if (plan_.kind() == pb::distribution_round) {
       for (const pb::DiskBacklog& backlog : progress.backlogs())
         member.disks.push_back({.first_read_bytes = static_cast<double>(backlog.first_read_bytes())});

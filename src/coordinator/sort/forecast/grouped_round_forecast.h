@@ -18,7 +18,7 @@ class GroupedRoundForecast {
         parameters_(parameters),
         plan_(plan),
         members_(members),
-        stragglers_(context.get_workers(), members, parameters.shape.record_size) {}
+        stragglers_(context.get_workers(), members, parameters.shape) {}
 
   // Returns the seconds until the output is complete, so they include the rounds that have to follow.
   double update_estimate();

@@ -111,6 +111,10 @@ const WorkerInfo& RoundForecast::get_worker(std::uint32_t index) const {
   return context_.get_workers().at(members_.get_name(index));
 }
 
+double RoundForecast::get_input_bytes(std::uint64_t record_count) const {
+  return static_cast<double>(record_count) * parameters_.shape.get_input_record_size();
+}
+
 double RoundForecast::get_bytes(std::uint64_t record_count) const {
   return static_cast<double>(record_count) * parameters_.shape.record_size;
 }
@@ -177,11 +181,11 @@ PassSeconds RoundForecast::estimate_link_seconds(const MemberWork& member, doubl
     first_read_bytes += disk.first_read_bytes;
     second_read_bytes += disk.second_read_bytes;
   }
-  const double sent_per_input_byte = (1 - get_bytes(count_finished_records(progress_)) / shape.get_bytes()) *
-                                     (1 - range_bytes / shape.get_bytes()) *
-                                     (1 + static_cast<double>(record::kOrdinalSize) / shape.record_size);
+  const double sent_per_input_byte =
+      shape.get_kept_fraction() * (1 - get_bytes(count_finished_records(progress_)) / shape.get_bytes()) *
+      (1 - range_bytes / shape.get_bytes()) * (1 + static_cast<double>(record::kOrdinalSize) / shape.record_size);
   const double input_bytes =
-      first_read_bytes + get_bytes(members_.get_progress(member.member_index).scanned_record_count());
+      first_read_bytes + get_input_bytes(members_.get_progress(member.member_index).scanned_record_count());
   const double total_bytes = sent_per_input_byte * input_bytes + shape.get_output_link_factor() * range_bytes;
   // The limit matters to a new leader, which has not seen the earlier traffic.
   const double max_bytes = sent_per_input_byte * (first_read_bytes + second_read_bytes) +
@@ -207,12 +211,13 @@ RemainingWork RoundForecast::describe_work(const plan::SortPlan& model) const {
 
   RemainingWork work{.reads_per_moved_byte = parameters_.shape.get_reads_per_moved_byte(),
                      .costs = model.costs,
-                     .input_bytes = std::max(1.0, parameters_.shape.get_bytes() / members_.get_count()),
+                     .input_bytes = std::max(1.0, parameters_.shape.get_input_bytes() / members_.get_count()),
                      .output_bytes = mean_range_bytes * model.output_factor,
                      .early_fraction = model.early_fraction};
   // MemberWork::link_seconds replaces it, because the progress of a slow sender is not that of a mean member.
   work.costs.mutable_exchange()->clear_slow_sender();
-  for (const pb::RebuiltShare& share : plan.rebuilt_shares()) work.rebuild_bytes += get_bytes(share.record_count());
+  for (const pb::RebuiltShare& share : plan.rebuilt_shares())
+    work.rebuild_bytes += get_input_bytes(share.record_count());
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
     if (!members_.is_active(index)) continue;
     double range_bytes = std::ranges::binary_search(receiver_indexes, index) ? mean_range_bytes : 0;
@@ -239,7 +244,7 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
           : std::max(0.0, 1 - get_bytes(progress.output_record_count()) / std::max(1.0, range_bytes));
   const double output_bytes = range_bytes * output_factor;
   MemberWork member{.member_index = index,
-                    .rebuild_bytes = get_bytes(progress.pending_rebuild_record_count()),
+                    .rebuild_bytes = get_input_bytes(progress.pending_rebuild_record_count()),
                     .output_bytes = unmerged_fraction * output_bytes};
 
   const double spilled_bytes = get_spilled_bytes(progress, parameters_.shape.record_size);
@@ -250,7 +255,7 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
   }
   // The 1 spreads the runs evenly if this leader has not seen them written.
   double total_weight = 0;
-  double run_read_bytes = -get_bytes(progress.reread_record_count());
+  double run_read_bytes = -get_input_bytes(progress.reread_record_count());
   for (const DiskHistory& disk : disks) {
     total_weight += disk.spilled_bytes + 1;
     run_read_bytes += disk.merge_read_bytes;

@@ -28,7 +28,7 @@ class RoundForecast {
         parameters_(parameters),
         progress_(progress),
         members_(members),
-        stragglers_(context.get_workers(), members, parameters.shape.record_size),
+        stragglers_(context.get_workers(), members, parameters.shape),
         later_time_factor_(time_factor) {}
 
   // Returns the remaining seconds. `model` is for the whole round. Takes time proportional to the number of disks.
@@ -69,6 +69,7 @@ class RoundForecast {
   };
 
   const WorkerInfo& get_worker(std::uint32_t index) const;
+  double get_input_bytes(std::uint64_t record_count) const;
   double get_bytes(std::uint64_t record_count) const;
   RoundRates update_disks(double elapsed_seconds);
   void update_links(double elapsed_seconds);

@@ -28,9 +28,6 @@ PassSeconds StragglerForecast::update_estimate(std::span<const MemberWork> work,
                                                double predicted_seconds) {
   const MemberPace initial_pace(std::max(kMinMemberWindowSeconds, kMemberWindowFraction * predicted_seconds));
   paces_.resize(members_.get_count(), {initial_pace, initial_pace});
-  const auto get_bytes = [this](std::uint64_t record_count) {
-    return static_cast<double>(record_count) * record_size_;
-  };
   std::vector<MemberTime> scans;
   std::vector<MemberTime> merges;
   double sync_seconds = 0;
@@ -39,10 +36,11 @@ PassSeconds StragglerForecast::update_estimate(std::span<const MemberWork> work,
     const pb::RoundProgress& progress = members_.get_progress(member.member_index);
     auto& [scan, merge] = paces_[member.member_index];
     if (!progress.is_scan_complete() && progress.scanned_record_count() > 0) {
-      scan.add_counters({worker.usage_seconds, get_bytes(progress.scanned_record_count())});
+      scan.add_counters(
+          {worker.usage_seconds, static_cast<double>(progress.scanned_record_count() * input_record_size_)});
     }
     if (progress.phase() == pb::RoundProgress::merge) {
-      merge.add_counters({worker.usage_seconds, get_bytes(progress.output_record_count())});
+      merge.add_counters({worker.usage_seconds, static_cast<double>(progress.output_record_count() * record_size_)});
     }
     double scan_bytes = member.rebuild_bytes;
     for (const DiskWork& disk : member.disks) scan_bytes += disk.first_read_bytes;

@@ -13,8 +13,11 @@ namespace pipesort::coordinator {
 class StragglerForecast {
  public:
   // `workers` and `members` must outlive the object.
-  StragglerForecast(const WorkerMap& workers, const RoundMembers& members, std::uint32_t record_size)
-      : workers_(workers), members_(members), record_size_(record_size) {}
+  StragglerForecast(const WorkerMap& workers, const RoundMembers& members, const plan::SortShape& shape)
+      : workers_(workers),
+        members_(members),
+        input_record_size_(shape.get_input_record_size()),
+        record_size_(shape.record_size) {}
 
   // Returns the longest time that one of `work`, the active members, needs for each pass at its own rate. That of the
   // merge includes the writes that are queued on a disk. MemberWork::output_bytes has `output_factor` bytes for each
@@ -29,6 +32,7 @@ class StragglerForecast {
 
   const WorkerMap& workers_;
   const RoundMembers& members_;
+  std::uint32_t input_record_size_;
   std::uint32_t record_size_;
   // By member index.
   std::vector<MemberPaces> paces_;
