@@ -57,7 +57,8 @@ def test_records_of_one_byte_and_of_one_mebibyte_give_totals_and_fields(cluster,
     records = [bytes([index % 7]) * (2**20 - 1) + bytes([index * 37 % 41]) for index in range(41)]
     cluster.put_bytes("large", b"".join(records), "--record-size", "1MiB", "--record-format", "binary")
     key = f"{2**20 - 1}:1"
-    cluster.run("sort", "large", "output", "--key", key, "--where", "5:1:uint-be > 0", "--fields", f"{key},0:2", *options)
+    options += ["--key", key, "--where", "5:1:uint-be > 0", "--fields", f"{key},0:2"]
+    cluster.run("sort", "large", "output", *options)
     assert cluster.get_bytes("output") == b"".join(sorted(record[-1:] + record[:2] for record in records if record[5]))
 
 
