@@ -64,8 +64,10 @@ const pb::JobRecord* NameWriters::find_required_job(const std::string& name, con
 
 bool NameWriters::may_change_record_size(const std::string& name) const {
   const auto [begin, end] = records_.equal_range(name);
-  return !std::all_of(begin, end,
-                      [](const auto& entry) { return is_in_place_merge(entry.second->status().request()); });
+  return !std::all_of(begin, end, [](const auto& entry) {
+    const pb::JobRequest& request = entry.second->status().request();
+    return is_in_place_merge(request) && !request.sort().has_filter();
+  });
 }
 
 std::vector<std::string> NameWriters::list_names(const DatasetRegistry& datasets) const {

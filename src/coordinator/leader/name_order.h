@@ -26,7 +26,7 @@ class NameWriters {
   const pb::JobRecord* find_awaited_job(const std::string& name, const RequestNames& names) const;
   // Like find_awaited_job(), but leaves out those that update `name` in place if the later job does too.
   const pb::JobRecord* find_required_job(const std::string& name, const RequestNames& names) const;
-  // Returns false if all writers of `name` update it in place.
+  // Returns false if all writers of `name` update it in place, without a filter.
   bool may_change_record_size(const std::string& name) const;
   // Returns the names that a pattern can match: those of `datasets`, and those that the jobs write.
   std::vector<std::string> list_names(const DatasetRegistry& datasets) const;

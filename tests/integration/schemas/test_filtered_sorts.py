@@ -6,6 +6,7 @@ import struct
 
 import pytest
 from harness.api import Api
+from harness.busy_queue import end_blocking_job, start_blocking_job, start_idle_cluster
 from harness.payments import PAYMENT, Payments
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED, run_pipesort
 from harness.records import assert_same_records
@@ -117,6 +118,32 @@ def test_invalid_and_large_files_of_keys_are_refused(cluster, payments, tmp_path
         (tmp_path / "keys").write_text(text)
         stderr = cluster.run(*command, expected_exit_code=EXIT_INVALID_INPUT).stderr
         assert message in stderr and "secret" not in stderr
+
+
+def test_largest_file_of_keys_and_condition_are_applied_and_outlive_the_leader(start_cluster, payments, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1, memory="192MiB")
+    payments.put(cluster)
+    cards = [row[1] for row in payments.rows[:1000]] + [b"5%015d" % index for index in range(245_000)]
+    (tmp_path / "keys").write_bytes(b"\n".join(cards))
+    condition = f"card NOT IN {tuple(row[1].decode() for row in payments.rows[1000:7000])}"
+    command = ["sort", "input", "output", "--key", "card", "--where", condition, "--omit-keys-from", tmp_path / "keys"]
+    cluster.run(*command, "--dry-run")
+    status = cluster.run_json(*command)
+    assert (status["dropped_record_count"], status["unmatched_keys"]["unmatched_count"]) == (7000, 245_000)
+    cluster.restart("coordinator", 0)
+    cluster.run("verify", "output", "--input", "input")
+
+
+def test_job_may_wait_for_an_input_that_a_filter_will_change(start_cluster, payments):
+    cluster = start_idle_cluster(start_cluster)
+    payments.put(cluster)
+    start_blocking_job(cluster)
+    arguments = ["--replace", "--key", "memo", "--key", "card", "--sum", "amount", "--count", "--detach"]
+    cluster.run("sort", "input", "input", *arguments)
+    arguments = ["--key", "98:8", "--where", "count = 1", "--job-id", "waiting", "--detach"]
+    cluster.run("sort", "input", "output", *arguments)
+    end_blocking_job(cluster)
+    assert cluster.run_json("wait", "waiting")["record_count"] == RECORD_COUNT
 
 
 def test_filter_that_keeps_nothing_does_not_replace_a_dataset(cluster, payments):
