@@ -54,14 +54,14 @@ class MemberChooser {
   // Lets slow workers keep some of the files that parity would replace. Call it before the other functions.
   void choose_slow_senders(double scan_seconds) {
     const double typical_bytes =
-        parameters_.shape.get_bytes() / static_cast<double>(list_writable_workers(workers_).size());
+        parameters_.shape.get_input_bytes() / static_cast<double>(list_writable_workers(workers_).size());
     std::map<std::string_view, double> free_bytes;
     for (const auto& [name, worker] : workers_) {
       if (worker.slowness && membership_.is_connected(name) && !is_faulty_holder(worker))
         free_bytes[name] = estimate_sendable_bytes(*worker.slowness, typical_bytes, scan_seconds);
     }
     const auto get_bytes = [&](const pb::DataFile& file) {
-      return static_cast<double>(file.record_count() * parameters_.shape.record_size);
+      return static_cast<double>(file.record_count() * parameters_.shape.get_input_record_size());
     };
     std::vector<const pb::DataFile*> rebuilt_files;
     for (const SortFile& entry : parameters_.files) {
@@ -305,7 +305,7 @@ void assign_owners(const SortParameters& parameters, std::span<const std::size_t
   std::vector<OwnableFile> files(file_indexes.size());
   for (std::size_t index = 0; index < files.size(); ++index) {
     const pb::DataFile& file = *parameters.files[file_indexes[index]].file;
-    files[index].byte_count = file.record_count() * parameters.shape.record_size;
+    files[index].byte_count = file.record_count() * parameters.shape.get_input_record_size();
     for (const std::uint32_t member_index : candidates[index]) {
       const std::string& worker = plan.members(static_cast<int>(member_index)).worker();
       files[index].holders.push_back({member_index, get_replica_on(file, worker).disk_index()});

@@ -96,7 +96,7 @@ std::vector<DiskWorkState> list_disk_work_states(const plan::SortShape& shape, c
     min_rates.push_back(std::ranges::min(rates));
   }
   const double typical_rate = find_typical_rate(std::move(all_rates));
-  const auto record_count = static_cast<double>(shape.record_count);
+  const auto record_count = static_cast<double>(shape.get_input_record_count());
   const double round_fraction = plan.kind() == pb::distribution_round
                                     ? get_remaining_fraction(scanned_count, plan.scanned_fraction() * record_count)
                                     : get_remaining_fraction(output_count, record_count);

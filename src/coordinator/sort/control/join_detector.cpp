@@ -44,7 +44,8 @@ double JoinDetector::predict_seconds(WorkerList receivers, bool is_new_round) co
   double unscanned_fraction = round.kind() == pb::direct_round ? 1 : round.scanned_fraction();
   double unmerged_fraction = 1 - static_cast<double>(finished_count) / record_count;
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
-    unscanned_fraction -= static_cast<double>(members_.get_progress(index).scanned_record_count()) / record_count;
+    unscanned_fraction -= static_cast<double>(members_.get_progress(index).scanned_record_count()) /
+                          static_cast<double>(parameters.shape.get_input_record_count());
     unmerged_fraction -= static_cast<double>(members_.get_progress(index).output_record_count()) / record_count;
   }
   const double scan_seconds = plan::get_scan_seconds(prediction);

@@ -73,7 +73,7 @@ void predict_remaining_work(const pb::RoundProgress& progress, std::span<const d
     total_rate += rates[index];
   }
   merge.remaining_seconds = bytes / total_rate;
-  const auto reread_bytes = static_cast<double>(progress.reread_record_count() * shape.record_size);
+  const auto reread_bytes = static_cast<double>(progress.reread_record_count() * shape.get_input_record_size());
   merge.total_seconds = (bytes + merge.merged_fraction * merge_bytes + reread_bytes) / total_rate;
   merge.output_seconds = range_bytes / total_rate;
 }

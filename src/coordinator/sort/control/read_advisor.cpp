@@ -58,7 +58,7 @@ ReadAdvisor::ReadAdvisor(const SortParameters& parameters, const WorkerMap& work
     for (const int file_index : members.get_file_indexes(index)) {
       const SortFile& entry = parameters.files[file_index];
       DiskInput& disk = disks[get_replica_on(*entry.file, name).disk_index()];
-      const auto bytes = static_cast<double>(entry.file->record_count() * parameters.shape.record_size);
+      const auto bytes = static_cast<double>(entry.file->record_count() * parameters.shape.get_input_record_size());
       (parameters.inputs[entry.input_index].is_presorted ? disk.presorted_bytes : disk.unsorted_bytes) += bytes;
     }
   }
@@ -124,7 +124,7 @@ void ReadAdvisor::compare_disks() {
   }
   advice.set_has_idle_disks(2 * idle_count > disks.size());
   advice.set_has_idle_columns(has_idle_columns());
-  const double input_seconds = parameters_.shape.get_bytes() / std::reduce(rates.begin(), rates.end());
+  const double input_seconds = parameters_.shape.get_input_bytes() / std::reduce(rates.begin(), rates.end());
   const pb::RereadPlan& reread = plan_.reread();
   advice.set_scan_seconds(input_seconds *
                           (reread.has_presorted_input() ? 1 - parameters_.shape.presorted_fraction : 1));
@@ -171,7 +171,7 @@ void ReadAdvisor::weigh_second_reads() {
     members[index].other_bytes = other_bytes * schedule.scheduled_merged_fraction();
   }
   const double total_bytes =
-      reread_fraction * parameters_.shape.get_bytes() * (1 - parameters_.shape.presorted_fraction);
+      reread_fraction * parameters_.shape.get_input_bytes() * (1 - parameters_.shape.presorted_fraction);
   advice_.reread_weights =
       plan::divide_second_reads(members, total_bytes, std::max(kMaxRereadFraction, reread_fraction));
   for (std::size_t index = 0; index < members.size(); ++index) {

@@ -27,7 +27,7 @@ RoundTail describe_distribution_tail(const plan::SortShape& shape, const RoundMe
     }
     std::uint64_t remaining_count = progress.pending_rebuild_record_count();
     for (const pb::DiskBacklog& backlog : progress.backlogs())
-      remaining_count += backlog.first_read_bytes() / shape.record_size;
+      remaining_count += backlog.first_read_bytes() / shape.get_input_record_size();
     tail.members.push_back({index, scanned_count, static_cast<double>(remaining_count)});
   }
   if (tail.typical_rate == 0 || tail.members.size() > kMaxLateSenderCount || 2 * finished_count <= members.get_count())

@@ -163,7 +163,7 @@ double SlowMemberDetector::get_scanned_fraction() const {
   // Merge groups have the rest in their buckets.
   const double held_fraction =
       progress_.round().kind() == pb::direct_round ? 0 : 1 - progress_.round().scanned_fraction();
-  return std::min(1.0, held_fraction + record_count / static_cast<double>(parameters_.shape.record_count));
+  return std::min(1.0, held_fraction + record_count / static_cast<double>(parameters_.shape.get_input_record_count()));
 }
 
 double SlowMemberDetector::find_min_uplink_rate() const {
