@@ -1,6 +1,7 @@
 #include <memory>
 #include <utility>
 
+#include "proto/record_filter.pb.h"
 #include "util/error.h"
 #include "util/hex.h"
 #include "util/json.h"
@@ -13,6 +14,8 @@ using google::protobuf::Message;
 using google::protobuf::Reflection;
 
 constexpr std::size_t kMaxDepth = 32;
+// Replaces kMaxJsonTokenSize inside a filter, which has a long condition and a whole file of keys.
+constexpr std::size_t kMaxFilterTokenSize = std::size_t{9} << 20;
 
 // Which elements of each list and map the message keeps.
 enum class KeptElements : std::uint8_t { kAll, kLast };
@@ -26,9 +29,12 @@ class MessageReader final : public nlohmann::json_sax<Json> {
 
   // Called for each byte that the parser reads.
   void count_byte() {
-    if (++token_size_ > kMaxJsonTokenSize && unknown_fields_ == UnknownFields::kRefuse) {
+    if (++token_size_ <= kMaxJsonTokenSize || unknown_fields_ != UnknownFields::kRefuse) return;
+    const FieldDescriptor* const field = scopes_.empty() ? nullptr : scopes_.back().field;
+    const bool is_in_filter = field != nullptr && field->containing_type() == pb::RecordFilter::descriptor();
+    if (const std::size_t max_size = is_in_filter ? kMaxFilterTokenSize : kMaxJsonTokenSize; token_size_ > max_size) {
       throw InvalidInputError("{}: a JSON name or value, with the text before it, exceeds max_size={}",
-                              root_.GetDescriptor()->name(), kMaxJsonTokenSize);
+                              root_.GetDescriptor()->name(), max_size);
     }
   }
 
