@@ -8,6 +8,7 @@
 #include "coordinator/server/access_policy.h"
 #include "coordinator/server/access_routes.h"
 #include "coordinator/server/dataset_layout.h"
+#include "coordinator/server/job_request_body.h"
 #include "coordinator/server/lease_routes.h"
 #include "coordinator/server/serve_request.h"
 #include "coordinator/server/status_page.h"
@@ -112,8 +113,10 @@ class JobWaiter {
 };
 
 HttpResponse submit_job(LeaderState& state, JobWaiter& waiter, const HttpRequest& request) {
-  const JobQuery query = parse_job_query(request);
-  const auto job = parse_json<pb::JobRequest>(request.body);
+  JobQuery query = parse_job_query(request);
+  // The request holds one of the few slots for large bodies until it is answered.
+  if (request.body.size() > kSmallHttpBodySize) query.timeout = {};
+  const pb::JobRequest job = parse_job_request(request.body);
   check_job_permission(request.client, job);
   const JobDescriptor descriptor = describe_job(job);
   // Whether a repeated job is outdated depends on the present state of its imported input.
@@ -169,7 +172,9 @@ std::vector<Route> create_job_routes(LeaderState& state) {
   return {{"POST",
            "/v1/jobs",
            [&state, waiter](const HttpRequest& request) { return submit_job(state, *waiter, request); },
-           {"wait_seconds", "view"}},
+           {"wait_seconds", "view"},
+           /*requires_token=*/true,
+           kMaxJobBodySize},
           {"GET", "/v1/jobs", [&](const HttpRequest&) { return respond(state, &Coordinator::list_jobs); }},
           {"GET",
            "/v1/jobs/{job_id}",
@@ -183,12 +188,14 @@ std::vector<Route> create_job_routes(LeaderState& state) {
            [&](const HttpRequest& request) { return allocate_put_files(state, request); }},
           {"POST", "/v1/jobs/{job_id}/commit", [&](const HttpRequest& request) { return commit_put(state, request); },
            /*query_parameters=*/{}, /*requires_token=*/true, kMaxHttpBodySize},
-          {"POST", "/v1/plan", [&](const HttpRequest& request) {
-             const auto job = parse_json<pb::JobRequest>(request.body);
+          {"POST", "/v1/plan",
+           [&](const HttpRequest& request) {
+             const pb::JobRequest job = parse_job_request(request.body);
              if (!job.has_sort()) throw InvalidInputError("only a sort can be planned: the request has no field sort");
              check_plan_permission(request.client, job);
              return respond(state, &Coordinator::predict_sort, job.sort(), job.deadline_seconds());
-           }}};
+           },
+           /*query_parameters=*/{}, /*requires_token=*/true, kMaxJobBodySize}};
 }
 
 pb::ExpireResult make_removal_result(const pb::DatasetList& removed) {

@@ -50,7 +50,7 @@ StoredFractions estimate_stored_fractions(const SortParameters& parameters) {
   double stored_bytes = 0;
   for (const SortInput& input : parameters.inputs)
     stored_bytes += static_cast<double>(storage::sum_stored_sizes(*input.manifest));
-  const double fraction = stored_bytes / std::max(1.0, parameters.shape.get_bytes());
+  const double fraction = stored_bytes / std::max(1.0, parameters.shape.get_input_bytes());
   return {.input = fraction, .output = parameters.shape.compresses_output ? fraction : 1};
 }
 
@@ -92,22 +92,25 @@ void replace_last_round(pb::RoundBreakdown round, pb::SortBreakdown& breakdown) 
   if (is_finished) remove_excess_timelines(breakdown);
 }
 
+void BreakdownRecorder::update_limits(const RoundMembers& members) {
+  plan::SortShape shape = parameters_.shape;
+  shape.is_protection_inside_racks = progress_.round().is_rack_local();
+  if (shape.has_output_parity) shape.output_parity_fraction = plan::estimate_parity_fraction(members.get_count());
+  progress_.mutable_breakdown()->clear_limits();
+  add_resource_limits(shape, estimate_stored_fractions(parameters_),
+                      list_member_workers(progress_.round(), context_.get_workers()), *progress_.mutable_breakdown());
+}
+
 void BreakdownRecorder::start_round(const RoundMembers& members, pb::RoundBreakdown::Kind kind) {
   pb::SortBreakdown& breakdown = *progress_.mutable_breakdown();
-  if (breakdown.rounds().empty()) {
-    plan::SortShape shape = parameters_.shape;
-    shape.is_protection_inside_racks = progress_.round().is_rack_local();
-    if (shape.has_output_parity) shape.output_parity_fraction = plan::estimate_parity_fraction(members.get_count());
-    add_resource_limits(shape, estimate_stored_fractions(parameters_),
-                        list_member_workers(progress_.round(), context_.get_workers()), breakdown);
-  }
+  if (breakdown.rounds().empty()) update_limits(members);
   append_round(context_.get_elapsed_seconds(), kind, breakdown);
   std::uint64_t rebuilt_count = 0;
   for (const pb::RebuiltShare& share : progress_.round().rebuilt_shares()) rebuilt_count += share.record_count();
   // A distribution round scans only some slices of each share.
   const double fraction = kind == pb::RoundBreakdown::direct ? 1 : progress_.round().scanned_fraction();
   breakdown.mutable_rounds()->rbegin()->set_rebuilt_input_bytes(
-      std::llround(fraction * static_cast<double>(rebuilt_count * parameters_.shape.record_size)));
+      std::llround(fraction * static_cast<double>(rebuilt_count * parameters_.shape.get_input_record_size())));
   follow_round(members);
 }
 
@@ -178,6 +181,8 @@ pb::RoundBreakdown::Outcome BreakdownRecorder::find_outcome(pb::RoundBreakdown::
 
 void BreakdownRecorder::end_round() {
   if (!round_) return;
+  // The sample has shown what the filter keeps.
+  if (parameters_.filter && progress_.round_count() <= 1) update_limits(*members_);
   remove_inactive_members();
   pb::RoundBreakdown round = round_->describe_round(get_time());
   round.set_outcome(find_outcome(round.kind()));
@@ -193,7 +198,7 @@ void BreakdownRecorder::end_round() {
 }
 
 void BreakdownRecorder::fill_byte_factors(const pb::JobStatus& status, pb::ByteFactors& factors) const {
-  const double input_bytes = std::max(1.0, parameters_.shape.get_bytes());
+  const double input_bytes = std::max(1.0, parameters_.shape.get_input_bytes());
   for (const pb::JobNodeStatus& node : status.nodes()) {
     factors.set_links(factors.links() + static_cast<double>(node.link_bytes_sent()) / input_bytes);
     for (const pb::DiskUsage& disk : node.disks()) {
@@ -226,9 +231,10 @@ void BreakdownRecorder::fill_status(pb::JobStatus& status) const {
   } else {
     breakdown.set_between_rounds_seconds(breakdown.between_rounds_seconds() + now.elapsed_seconds - last.end_seconds());
   }
-  const auto dropped_count = static_cast<double>(status.dropped_record_count());
-  evaluate_resource_limits(1 - dropped_count / std::max(1.0, static_cast<double>(parameters_.shape.record_count)),
-                           breakdown);
+  const auto sorted_count = static_cast<double>(std::max<std::uint64_t>(
+      1, progress_.filter().has_sorted_record_count() ? progress_.filter().sorted_record_count()
+                                                      : parameters_.shape.get_input_record_count()));
+  evaluate_resource_limits(std::min(1.0, static_cast<double>(status.record_count()) / sorted_count), breakdown);
   fill_byte_factors(status, *breakdown.mutable_bytes_per_input_byte());
   breakdown.set_is_incomplete(was_started_earlier_);
 }

@@ -37,7 +37,7 @@ void add_disk_limit(const plan::SortShape& shape, const StoredFractions& stored,
   const double unsorted_bytes = (1 - shape.presorted_fraction) * shape.get_bytes();
   const double overflow_bytes =
       unsorted_bytes > 0 ? stored.input * unsorted_bytes * get_overflow_factor(memory_bytes / unsorted_bytes) : 0;
-  const double input_bytes = stored.input * shape.get_bytes();
+  const double input_bytes = stored.input * shape.get_input_bytes();
   const double output_bytes = stored.output * shape.get_output_disk_factor() * shape.get_bytes();
   const double spilled_bytes = stored.input * std::max(0.0, unsorted_bytes - std::numbers::e * memory_bytes);
   const double write_fraction = (output_bytes + spilled_bytes) / (input_bytes + overflow_bytes + output_bytes);
