@@ -101,7 +101,10 @@ bool SortJob::suspend() {
 }
 
 void SortJob::handle_round_change() {
+  const std::uint64_t planned_record_count = parameters_.shape.record_count;
   update_sorted_record_count(progress_, parameters_);
+  if (parameters_.shape.record_count != planned_record_count)
+    forecast_.start_round(round_->get_members(), std::nullopt);
   if (round_->is_aborted() || round_->is_finished()) {
     end_round();
     choose_next_step();

@@ -178,7 +178,7 @@ void GroupedRound::plan_distribution(std::span<const pb::MemberCapacity> capacit
   distribution.mutable_ranges()->Add(unfinished_ranges.begin(), unfinished_ranges.end());
 
   // The weights also decide what each holder reads in the merge, so they follow the rates even in a short round.
-  std::vector<plan::MemberDisks> disks = plan::list_member_disks(capacities, parameters_.shape.get_bytes());
+  std::vector<plan::MemberDisks> disks = plan::list_member_disks(capacities, parameters_.shape.get_input_bytes());
   // The disks of a far larger range decide the time of the merge, so they should have no buckets to read.
   const auto largest = std::ranges::max_element(progress_.buckets().ranges(), {}, &pb::BucketRange::record_count);
   for (int index = 0; parameters_.shape.largest_range_factor > 0 && index < round.members_size(); ++index) {
