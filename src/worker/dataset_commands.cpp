@@ -18,9 +18,10 @@ DatasetCommands::DatasetCommands(storage::FileStore& store, storage::PeerService
 }
 
 void DatasetCommands::submit_command(const pb::DatasetCommand& command) {
-  // This call is one of its parts, so that it is not settled before all disks have it.
-  const auto pending = std::make_shared<PendingCommand>(PendingCommand{command, Clock::now(), /*awaited_count=*/1});
   MutexLock lock(mutex_);
+  // This call is one of its parts, so that it is not settled before all disks have it.
+  const auto pending =
+      std::make_shared<PendingCommand>(PendingCommand{command, Clock::now(), catalog_id_, /*awaited_count=*/1});
   const bool is_published = has_pending_publication(command.dataset_id()) || store_.is_published(command.dataset_id());
   pending_commands_.push_back(pending);
   // Writes to a published dataset may belong to a repair, which a repeated publication must not disturb.
@@ -47,8 +48,26 @@ void DatasetCommands::submit_command(const pb::DatasetCommand& command) {
 void DatasetCommands::set_catalog_id(std::uint64_t catalog_id) {
   const MutexLock lock(mutex_);
   if (std::exchange(catalog_id_, catalog_id) == catalog_id) return;
+  if (!pending_commands_.empty()) on_inventory_outdated_();
   for (std::uint32_t index = 0; index < disk_threads_.size(); ++index)
     post_to_disk(index, [this, index](const std::stop_token&) { finish_previous_catalog(index); });
+}
+
+void DatasetCommands::omit_pending_deletions(pb::Registration& inventory) {
+  const MutexLock lock(mutex_);
+  for (const std::shared_ptr<PendingCommand>& pending : pending_commands_) {
+    const pb::DatasetCommand& command = pending->message;
+    if (pending->catalog_id == catalog_id_ || pending->awaited_count == 0) continue;
+    for (pb::StoredDataset& stored : *inventory.mutable_datasets()) {
+      if (stored.dataset_id() != command.dataset_id()) continue;
+      if (command.action() == pb::DatasetCommand::remove) stored.clear_file_ids();
+      if (command.action() != pb::DatasetCommand::discard || stored.disk_index() != command.disk_index()) continue;
+      const std::set<std::uint64_t> discarded_ids(command.file_ids().begin(), command.file_ids().end());
+      auto& file_ids = *stored.mutable_file_ids();
+      const auto is_discarded = [&](std::uint64_t file_id) { return discarded_ids.contains(file_id); };
+      file_ids.erase(std::remove_if(file_ids.begin(), file_ids.end(), is_discarded), file_ids.end());
+    }
+  }
 }
 
 void DatasetCommands::begin_registration() {

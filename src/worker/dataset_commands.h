@@ -14,8 +14,8 @@ class DatasetCommands {
  public:
   // `on_settled` gets the dataset ID of each command that all usable disks have applied, in the order of the commands.
   // That includes one that has failed, whose files the next registration lists again.
-  // `on_inventory_outdated` is called when a disk has applied the last command of a previous catalog, unless the
-  // latest registration already shows its effect.
+  // `on_inventory_outdated` is called when the catalog changes while commands are pending, and when a disk has applied
+  // the last of them, unless the latest registration already shows its effect.
   DatasetCommands(storage::FileStore& store, storage::PeerService& peer_service,
                   std::function<void(std::uint64_t dataset_id)> on_settled,
                   std::function<void()> on_inventory_outdated);
@@ -25,6 +25,8 @@ class DatasetCommands {
   // A catalog with a new ID may have been restored with datasets that the previous one has deleted, so the disks accept
   // writes to them again once the earlier commands are done.
   void set_catalog_id(std::uint64_t catalog_id);
+  // Takes the files out of `inventory` that a command of a previous catalog has yet to delete.
+  void omit_pending_deletions(pb::Registration& inventory);
   // Must precede the listing of the files for a registration.
   void begin_registration();
 
@@ -37,6 +39,7 @@ class DatasetCommands {
   struct PendingCommand {
     const pb::DatasetCommand message;
     const Clock::time_point arrival_time;
+    const std::uint64_t catalog_id;
     // Guarded by mutex_.
     std::size_t awaited_count = 0;
     bool has_failed = false;

@@ -84,6 +84,7 @@ void WorkerNode::fill_inventory(pb::Registration& registration) {
   list_disk_statuses(*registration.mutable_disks());
   for (pb::StoredDataset& dataset : store_.list_datasets()) *registration.add_datasets() = std::move(dataset);
   for (pb::DamagedFile& file : store_.list_damaged_files()) *registration.add_damaged_files() = std::move(file);
+  commands_.omit_pending_deletions(registration);
 }
 
 pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
@@ -91,12 +92,14 @@ pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
   // Tasks come first, so that a report arrives together with the calibration or disk failure that preceded it.
   tasks_.collect_reports(is_periodic ? TaskTable::ReportScope::kRunning : TaskTable::ReportScope::kChanged,
                          *heartbeat.mutable_tasks());
+  bool needs_inventory = is_periodic && has_resource_limit_ended();
   {
     const MutexLock lock(mutex_);
     for (const std::uint64_t id : std::exchange(settled_dataset_ids_, {})) heartbeat.add_settled_dataset_ids(id);
     if (std::exchange(has_new_hardware_, false)) *heartbeat.mutable_hardware() = hardware_.get_hardware();
-    if (std::exchange(is_inventory_outdated_, false)) fill_inventory(*heartbeat.mutable_inventory());
+    needs_inventory |= std::exchange(is_inventory_outdated_, false);
   }
+  if (needs_inventory) fill_inventory(*heartbeat.mutable_inventory());
   list_disk_statuses(*heartbeat.mutable_disks());
   for (pb::DamagedFile& file : store_.take_newly_damaged_files()) *heartbeat.add_damaged_files() = std::move(file);
   *heartbeat.mutable_usage() = measure_usage(disks_, transport_);
@@ -108,6 +111,15 @@ pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
   reclaim_transfer_memory();
   start_checking_disks();
   return heartbeat;
+}
+
+// A read that fails for lack of descriptors makes the leader mark its replica as bad, so that the job uses another one.
+// An inventory clears those marks. It follows a heartbeat interval without such a failure, and so the jobs' reports.
+bool WorkerNode::has_resource_limit_ended() {
+  bool is_limited = false;
+  for (std::size_t index = 0; index < disks_.get_disk_count(); ++index)
+    is_limited |= store_.get_directory(index).take_resource_failure();
+  return std::exchange(was_resource_limited_, is_limited) && !is_limited;
 }
 
 // A check runs on the thread of the disk's commands, so that none is applied between a disk's scan and its return.

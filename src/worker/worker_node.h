@@ -38,6 +38,7 @@ class WorkerNode final : private ControlHandler {
   WorkerContext create_context(Seconds failure_timeout);
   void report_settled_command(std::uint64_t dataset_id);
   void report_outdated_inventory();
+  bool has_resource_limit_ended();
   void start_checking_disks();
   void attach_disk(std::size_t disk_index);
   void fill_inventory(pb::Registration& registration);
@@ -69,6 +70,8 @@ class WorkerNode final : private ControlHandler {
   std::vector<std::uint64_t> settled_dataset_ids_ GUARDED_BY(mutex_);
   bool has_new_hardware_ GUARDED_BY(mutex_) = false;
   bool is_inventory_outdated_ GUARDED_BY(mutex_) = false;
+  // In the interval before the latest periodic heartbeat.
+  bool was_resource_limited_ = false;
   // By disk index.
   std::vector<std::atomic<bool>> is_checking_ = std::vector<std::atomic<bool>>(disks_.get_disk_count());
   DatasetCommands commands_{store_, peer_service_, std::bind_front(&WorkerNode::report_settled_command, this),

@@ -71,10 +71,11 @@ class OpenDeviceError : public io::DiskFailedError {
   using DiskFailedError::DiskFailedError;
 };
 
-std::shared_ptr<io::File> open_listed_file(const fs::path& path) {
+std::shared_ptr<io::File> open_listed_file(const fs::path& path, std::atomic<bool>& has_resource_failure) {
   try {
     return io::File::open_for_reading(path);
   } catch (const io::ResourceLimitError&) {
+    has_resource_failure = true;
     throw;
   } catch (const io::DiskFailedError& error) {
     throw OpenDeviceError("{}", error.what());
@@ -328,13 +329,14 @@ void ManagedDirectory::start_opening(std::uint64_t dataset_id, std::uint64_t fil
     return callback({.error = std::make_exception_ptr(IoError("{} is missing or incomplete", path.string()))});
   }
   auto open_files = [calls = disk_.get_call_queue(), path, checksum_path = get_checksum_path(dataset_id, file_id),
-                     expected_size, needs_checksums, result = std::move(result)] {
-    result->data = calls->adopt_file(open_listed_file(path));
+                     expected_size, needs_checksums, result = std::move(result),
+                     has_resource_failure = has_resource_failure_] {
+    result->data = calls->adopt_file(open_listed_file(path, *has_resource_failure));
     if (const std::uint64_t size = result->data->get_status().size; size != expected_size) {
       throw CorruptionError("{} has size={}, expected {}", path.string(), size, expected_size);
     }
     if (!needs_checksums) return;
-    result->checksums = calls->adopt_file(open_listed_file(checksum_path));
+    result->checksums = calls->adopt_file(open_listed_file(checksum_path, *has_resource_failure));
     result->checksum_file_size = result->checksums->get_status().size;
   };
   disk_.submit_call({.path = path, .direction = io::IoDirection::kRead}, std::move(open_files),

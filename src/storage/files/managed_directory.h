@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -61,6 +62,9 @@ class ManagedDirectory {
   // if the file has vanished, cannot be opened on a working disk, or does not have `expected_size` bytes.
   void start_opening(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t expected_size, bool needs_checksums,
                      std::shared_ptr<OpenReplica> result, io::DiskCallback callback) const;
+
+  // Returns whether an open has failed for lack of descriptors or memory since the previous call.
+  bool take_resource_failure() { return has_resource_failure_->exchange(false); }
 
   // Writing a file again removes it from the log.
   DamageLog& get_damage_log() { return damage_log_; }
@@ -141,6 +145,8 @@ class ManagedDirectory {
   // By file ID: the decision_time of its latest pending discard.
   std::map<std::uint64_t, Clock::time_point> discard_times_ GUARDED_BY(mutex_);
   DamageLog damage_log_;
+  // Shared with the calls of the disk, which can outlive the object.
+  const std::shared_ptr<std::atomic<bool>> has_resource_failure_ = std::make_shared<std::atomic<bool>>(false);
   // The files for which a call of store_damage() is queued.
   std::set<std::uint64_t> unstored_damage_file_ids_ GUARDED_BY(mutex_);
   ThreadPool commit_threads_{4};

@@ -11,8 +11,7 @@ from harness.waiting import wait_until
 RECORDS = make_records(1000)
 
 
-@pytest.mark.parametrize("is_thawed", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the inventory lists the files of a pending removal"))])
+@pytest.mark.parametrize("is_thawed", [True, False])
 def test_dataset_that_is_deleted_after_the_registration_becomes_unavailable(start_cluster, tmp_path, is_thawed):
     cluster = start_cluster(nodes=1, disks=1)
     cluster.configure("worker", 0, io_timeout="10m")
@@ -33,7 +32,7 @@ def test_dataset_that_is_deleted_after_the_registration_becomes_unavailable(star
         cluster.start_process("coordinator", 0)
         wait_until(lambda: cluster.list_nodes()["worker-0"].get("process_id"), "the worker has registered")
         if not is_thawed:
-            assert get_condition(cluster, "second")[0] == "unavailable"
+            wait_until(lambda: get_condition(cluster, "second")[0] == "unavailable", "the pending deletion counts")
         image.thaw()
         wait_until(lambda: get_condition(cluster, "second")[0] == "unavailable", "the leader knows of the deletion")
         wait_until(lambda: get_condition(cluster, "kept")[0] == "healthy", "the other dataset is healthy")

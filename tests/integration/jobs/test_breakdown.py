@@ -85,7 +85,8 @@ def test_running_sort_names_the_slow_disk_that_the_others_wait_for(start_cluster
     def shows_the_wait(status):
         scan = find_phase(status, "scan")
         waits = scan.get("shares", {}).get("waiting_for", {})
-        return waits.get("input", 0) > 0.5 and ("worker-2", "slow_disk") in list_causes(status)
+        causes = [(laggard["worker"], laggard["cause"]) for laggard in scan.get("laggards", [])]
+        return waits.get("input", 0) > 0.5 and ("worker-2", "slow_disk") in causes
 
     status = cluster.wait_for_status("sort", shows_the_wait, "the disk is named")
     assert "all_seconds" not in find_phase(status, "scan")

@@ -148,13 +148,8 @@ def test_put_survives_a_holder_without_descriptors(start_cluster, options):
     assert_same_records(cluster.get_bytes("data"), RECORDS)
 
 
-class IntactReplicaMarkedError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=IntactReplicaMarkedError, reason="a failed open counts as a bad replica")
 @pytest.mark.parametrize("replica_count, verify_exit_code", [(1, EXIT_FAILED), (2, 0)])
-def test_descriptor_limit_marks_no_replica_as_bad(start_cluster, replica_count, verify_exit_code):
+def test_descriptor_limit_leaves_no_replica_marked_as_bad(start_cluster, replica_count, verify_exit_code):
     # A worker without descriptors could not reconnect after a timeout.
     cluster = start_cluster(nodes=3, disks=1, threads=1, failure_timeout="120s")
     set_repair_delay(cluster, "1h")
@@ -164,8 +159,7 @@ def test_descriptor_limit_marks_no_replica_as_bad(start_cluster, replica_count, 
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
     cluster.run("verify", "data", expected_exit_code=verify_exit_code)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
-    if (health := get_condition(cluster)[0]) != "healthy":
-        raise IntactReplicaMarkedError(health)
+    wait_until(lambda: get_condition(cluster)[0] == "healthy", "the worker has reported its intact replicas")
     cluster.run("sort", "data", "output")
 
 

@@ -77,7 +77,7 @@ TEST_F(DatasetCommandsTest, FileWhoseDiscardHasFailedIsPresentAgain) {
 
 TEST_F(DatasetCommandsTest, InventoryIsRepeatedOnlyForAnUnreportedCommandOfAnotherCatalog) {
   for (const auto& [catalog_id, is_applied_first, expected_count] :
-       {std::tuple(0, false, 0), std::tuple(1, true, 0), std::tuple(2, false, 1)}) {
+       {std::tuple(0, false, 0), std::tuple(1, true, 0), std::tuple(2, false, 2)}) {
     submit_blocked_discard(1);
     wait_for_disks(1);
     if (is_applied_first) finish_discard();
@@ -87,6 +87,18 @@ TEST_F(DatasetCommandsTest, InventoryIsRepeatedOnlyForAnUnreportedCommandOfAnoth
     wait_for_disks(0);
     EXPECT_EQ(inventory_request_count, expected_count) << "catalog_id=" << catalog_id;
   }
+}
+
+TEST_F(DatasetCommandsTest, InventoryOmitsOnlyThePendingDiscardOfAnotherCatalog) {
+  submit_blocked_discard(1);
+  for (const std::uint64_t catalog_id : {0, 1}) {
+    commands.set_catalog_id(catalog_id);
+    pb::Registration inventory;
+    for (pb::StoredDataset& dataset : node->store.list_datasets()) *inventory.add_datasets() = std::move(dataset);
+    commands.omit_pending_deletions(inventory);
+    EXPECT_EQ(std::ranges::count(inventory.datasets(0).file_ids(), 1), catalog_id == 0 ? 1 : 0);
+  }
+  finish_discard();
 }
 
 }  // namespace

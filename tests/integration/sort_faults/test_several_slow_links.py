@@ -1,13 +1,11 @@
-"""A sort leaves out several slow links, except in the known issue of a long failure_timeout."""
+"""A sort leaves out several slow links, whatever the interval of the heartbeats."""
 
 import time
 
 import pytest
 
-MISSES_LATE_HEARTBEAT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last removal waits only 2 s")
 
-
-@pytest.mark.parametrize("failure_timeout_seconds", [10, pytest.param(45, marks=MISSES_LATE_HEARTBEAT)])
+@pytest.mark.parametrize("failure_timeout_seconds", [10, pytest.param(45, marks=pytest.mark.slow)])
 def test_sort_leaves_out_three_slow_links(start_cluster, failure_timeout_seconds):
     heartbeat_interval_seconds = failure_timeout_seconds / 10
     rates = {"disk_bandwidth": "4MB/s", "link_bandwidth": "20MB/s"}
