@@ -1,12 +1,15 @@
 #include "worker/root_mounts.h"
 
 #include <mntent.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
 #include <climits>
 #include <memory>
+#include <set>
 
+#include "io/file_system.h"
 #include "io/io_error.h"
 #include "io/paths.h"
 #include "io/small_file.h"
@@ -31,19 +34,25 @@ std::vector<fs::path> list_disk_directories(const io::DiskSet& disks) {
   return directories;
 }
 
-// Returns the innermost mount point that is or contains `path`.
-fs::path find_mount_point(const fs::path& path) {
+std::set<fs::path> list_mount_points() {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent(kMountTablePath, "r"), ::endmntent);
   if (!table) io::throw_errno("open", kMountTablePath);
-  fs::path mount_point = "/";
+  std::set<fs::path> mount_points;
   mntent entry{};
   std::array<char, std::size_t{4} * PATH_MAX> buffer{};
-  while (::getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
-    if (storage::is_within_directory(path, entry.mnt_dir) && storage::is_within_directory(entry.mnt_dir, mount_point)) {
-      mount_point = entry.mnt_dir;
-    }
+  while (::getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr)
+    mount_points.emplace(entry.mnt_dir);
+  return mount_points;
+}
+
+// Returns the innermost of `mount_points` that is or contains `path`.
+fs::path find_mount_point(const std::set<fs::path>& mount_points, const fs::path& path) {
+  fs::path innermost = "/";
+  for (const fs::path& mount_point : mount_points) {
+    if (storage::is_within_directory(path, mount_point) && storage::is_within_directory(mount_point, innermost))
+      innermost = mount_point;
   }
-  return mount_point;
+  return innermost;
 }
 
 }  // namespace
@@ -55,36 +64,61 @@ RootMounts::RootMounts(io::DiskSet& disks, const std::vector<fs::path>& roots)
     const auto stored = parse_json<pb::StoredRootMounts>(text.value_or("{}"), UnknownFields::kIgnore);
     const MutexLock file_lock(file_mutex_);
     const MutexLock lock(mutex_);
-    for (const auto& [root, mount_point] : stored.mount_points()) {
-      stored_mount_points_[root] = std::max(stored_mount_points_[root], mount_point);
-      if (std::ranges::count(roots, fs::path(root)) > 0) mount_points_[root] = stored_mount_points_[root];
+    for (const auto& entry : stored.mount_points()) {
+      std::string& mount_point = stored_mount_points_[entry.first];
+      mount_point = std::max(mount_point, entry.second);
+      // A former root inside a current one is kept only if it is a mount point itself.
+      const auto is_kept = [&](const fs::path& root) {
+        return root == entry.first || (mount_point == entry.first && storage::is_within_directory(entry.first, root));
+      };
+      if (std::ranges::any_of(roots, is_kept)) mount_points_[entry.first] = mount_point;
     }
   });
-  for (const fs::path& root : roots) try_update_mount_point(root);
+  for (const fs::path& root : roots) update_mount_points(root);
   store_mount_points();
 }
 
 void RootMounts::require_mounted(const storage::RootCalls& calls, const fs::path& root) {
-  if (try_update_mount_point(root)) return store_mount_points();
-  // An automounter mounts the volume at the first access below its mount point.
-  calls.run(root, [root] { return io::is_accessible(root / "."); });
-  if (try_update_mount_point(root)) return store_mount_points();
-  throw IoError("the volume of {:?} is not mounted (if it is gone for good, restart the worker once without that root)",
-                root.string());
+  for (const fs::path& path : update_mount_points(root)) {
+    // An automounter mounts the volume at the first access below its mount point.
+    const bool is_removed = calls.run(path, [path] {
+      struct stat status {};
+      return io::get_file_system().stat(path / ".", status) != 0 && errno == ENOENT;
+    });
+    if (!is_removed || path == root) continue;
+    const MutexLock lock(mutex_);
+    mount_points_.erase(path);
+  }
+  const std::vector<fs::path> paths = update_mount_points(root);
+  if (paths.empty()) return store_mount_points();
+  throw IoError("the volume of {:?} is not mounted (if it is gone for good, {})", paths.front().string(),
+                paths.front() == root ? "restart the worker once without that root" : "delete that directory");
 }
 
-bool RootMounts::try_update_mount_point(const fs::path& root) {
-  const fs::path mount_point = find_mount_point(root);
-  const bool holds_disk = std::ranges::any_of(
-      disk_calls_.get_roots(), [&](const fs::path& directory) { return find_mount_point(directory) == mount_point; });
+std::vector<fs::path> RootMounts::update_mount_points(const fs::path& root) {
+  const std::set<fs::path> mount_points = list_mount_points();
+  std::set<fs::path> paths{root};
+  std::ranges::copy_if(mount_points, std::inserter(paths, paths.end()),
+                       [&](const fs::path& path) { return storage::is_within_directory(path, root); });
   const MutexLock lock(mutex_);
-  if (mount_points_.contains(root) && !storage::is_within_directory(mount_point, mount_points_.at(root))) return false;
-  if (holds_disk || mount_point == "/") {
-    mount_points_.erase(root);
-  } else {
-    mount_points_[root] = mount_point;
+  for (const auto& entry : mount_points_) {
+    if (storage::is_within_directory(entry.first, root)) paths.emplace(entry.first);
   }
-  return true;
+  std::vector<fs::path> unmounted_paths;
+  for (const fs::path& path : paths) {
+    const fs::path mount_point = find_mount_point(mount_points, path);
+    const bool holds_disk = std::ranges::any_of(disk_calls_.get_roots(), [&](const fs::path& directory) {
+      return find_mount_point(mount_points, directory) == mount_point;
+    });
+    if (mount_points_.contains(path) && !storage::is_within_directory(mount_point, mount_points_.at(path))) {
+      unmounted_paths.push_back(path);
+    } else if (holds_disk || mount_point == "/") {
+      mount_points_.erase(path);
+    } else {
+      mount_points_[path] = mount_point;
+    }
+  }
+  return unmounted_paths;
 }
 
 bool RootMounts::visit_files(const std::function<void(const fs::path&)>& action) const {

@@ -61,9 +61,9 @@ def test_distinct_files_on_two_new_fuse_volumes_are_imported(start_cluster, tmp_
                 cluster.stop()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the mount of a root itself is remembered")
-@pytest.mark.parametrize("is_below_root", [True, False], ids=["below-a-root", "never-seen-mounted"])
-def test_unexport_takes_no_unmounted_volume_for_empty(start_cluster, is_below_root):
+@pytest.mark.parametrize("case", ["below-a-root", "becomes-a-root", pytest.param("never-seen", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the mount point is an ordinary empty directory"))])
+def test_unexport_takes_no_unmounted_volume_for_empty(start_cluster, case):
     cluster = start_cluster(nodes=1, disks=1)
     cluster.put_bytes("data", RECORDS)
     mount_point = cluster.directory / "root/volume"
@@ -71,7 +71,10 @@ def test_unexport_takes_no_unmounted_volume_for_empty(start_cluster, is_below_ro
         restart_with_roots(cluster, lambda _: [mount_point.parent])
         cluster.run("export", "data", "volume/night")
         image.unmount()
-        if not is_below_root:
+        if case == "never-seen":
+            cluster.stop()
+            (cluster.list_disks(0)[0] / "root-mounts.json").unlink()
+        if case != "below-a-root":
             restart_with_roots(cluster, lambda _: [mount_point])
         cluster.run("unexport", ".", "--older-than", "0s", expected_exit_code=EXIT_FAILED)
 

@@ -1,6 +1,7 @@
 """An unusable root or directory affects only the imports, and the files, that depend on it."""
 
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -61,13 +62,21 @@ def test_unmounted_root_fails_only_a_pattern_that_enters_it(start_cluster, patte
         cluster.run("import", "raw", "--glob", cluster.directory / pattern, expected_exit_code=exit_code)
 
 
-@pytest.mark.xfail(strict=True, reason="a worker remembers no mount point below a root")
 def test_unmounted_volume_below_a_root_is_no_empty_directory(start_cluster):
     cluster = start_cluster(nodes=1, disks=1)
     paths = [cluster.write_import_file(0, 0, f"{name}/part", RECORDS) for name in "ab"]
     with use_disk_images(cluster, [paths[1].parent]) as [image]:
+        # The worker reads the mount table at its start, and for each import and export.
+        cluster.restart("worker", 0)
         image.unmount()
-        cluster.run("import", "raw", "--glob", "*/part", expected_exit_code=EXIT_FAILED)
+        for _ in range(2):
+            error = cluster.run("import", "raw", "--glob", "*/part", expected_exit_code=EXIT_FAILED).stderr
+            assert f'{paths[1].parent}" is not mounted' in error
+            cluster.restart("worker", 0)
+        shutil.rmtree(paths[1].parent)
+        cluster.run("import", "raw", "--glob", "*/part")
+        paths[1].parent.mkdir()
+        cluster.run("import", "again", "--glob", "*/part")
 
 
 @pytest.mark.parametrize("options", [[], ["--expect-files", 3]], ids=["any-count", "expected-count"])
