@@ -35,7 +35,7 @@ with most of the workers, and `verify --input` for `--unique` output of records 
 ## Strict expected failures
 
 A lenient expected failure asserts nothing, but a strict one whose defect needs a race would fail CI by chance. `harness/attempts.py` starts such a test over with new fixtures if it passes,
-and fails it only after six passes in a row. The same happens if a test finds that its own fault came too late, which it must decide before its assertions. A failed assertion is never repeated.
+and fails it only after ten passes in a row. In five rounds of those tests, at load averages of 80 to 400, 4 of 84 attempts passed, and at most 2 of 7 for one test. The same happens if a test finds that its own fault came too late, which it must decide before its assertions. A failed assertion is never repeated.
 The two expected failures of the long chaos runs stay lenient, because their faults are random. CI skips them.
 
 | Test with a fault in a window | Passes of the sort at the kill, with a delay of 0, 1 and 2 s | Starts over above |

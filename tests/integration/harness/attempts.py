@@ -1,17 +1,17 @@
 """A pytest plugin that starts a test over, with new fixtures, if a race has kept its trigger from taking effect.
 
-That is a test that raises MissedTriggerError before its assertions, or an expected failure that passes. Any other
-outcome is final, so a failed assertion is never repeated.
+That is a test that raises MissedTriggerError, or an expected failure that passes. Any other outcome is final, so a
+failed assertion is never repeated.
 """
 
 import pytest
 from _pytest.runner import runtestprotocol
 
-MAX_ATTEMPT_COUNT = 6
+MAX_ATTEMPT_COUNT = 10
 
 
 class MissedTriggerError(Exception):
-    """The test has injected its fault too late for the situation that it checks."""
+    """The set-up has not produced the situation that the test checks, as when its fault came too late."""
 
 
 # This wrapper is outside of that of xfail, which turns an unexpected pass into a failure.

@@ -1,6 +1,7 @@
 """A sort with merge groups gives the same output as any other."""
 
 import pytest
+from harness.attempts import MissedTriggerError
 from harness.program import EXIT_REFUSED
 from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records
 
@@ -30,9 +31,12 @@ def test_spilled_buckets_give_the_stable_order(cluster, protection):
     cluster.put_bytes("input", records)
     status = sort_with_groups(cluster, "input", "output", protection)
     assert_same_records(cluster.get_bytes("output"), sort_records(records))
-    assert all(node["spilled_bytes"] > 0 for node in status["nodes"])
     assert len(list_partitions(cluster, "output")) == WORKER_COUNT
     assert not any(cluster.list_scratch_files(index) for index in range(WORKER_COUNT))
+    # Shares follow the measured rates, which vary on a shared disk.
+    if any(node["spilled_bytes"] == 0 and node["output_record_count"] < 200_000 for node in status["nodes"]):
+        raise MissedTriggerError("the share of a worker fits in its memory")
+    assert all(node["spilled_bytes"] > 0 for node in status["nodes"])
 
 
 @pytest.mark.parametrize("record_count", [1, 7, 5000])
