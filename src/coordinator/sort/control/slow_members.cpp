@@ -24,8 +24,9 @@ constexpr double kDirectEvidenceFraction = 0.05;
 constexpr double kGroupedEvidenceFraction = 0.025;
 // Below this, a link is cut off rather than congested.
 constexpr double kMinCongestedPace = 0.02;
-// Two heartbeat intervals at the default failure_timeout.
-constexpr double kMaxLastRemovalDelaySeconds = 2;
+// The last removal waits for two heartbeat intervals, and for at least this long.
+constexpr double kMinLastRemovalDelaySeconds = 2;
+constexpr double kLastRemovalDelaysPerFailureTimeout = 5;
 
 // Returns the part of a member's traffic that goes to all racks alike. A merge round sends only replicas and parity
 // there.
@@ -75,7 +76,9 @@ std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remo
   // Heartbeats are out of phase, and no round is left for a member that is proven slow a moment later.
   if (!chosen.empty() && has_pending_suspect && progress_.slow_round_count() + 1 == max_round_count) {
     delay_start_seconds_ = delay_start_seconds_.value_or(check_seconds_);
-    if (check_seconds_ - *delay_start_seconds_ < kMaxLastRemovalDelaySeconds) return {};
+    const double delay_seconds = std::max(kMinLastRemovalDelaySeconds, context_.get_options().failure_timeout_seconds /
+                                                                           kLastRemovalDelaysPerFailureTimeout);
+    if (check_seconds_ - *delay_start_seconds_ < delay_seconds) return {};
   }
   delay_start_seconds_.reset();
   if (chosen.empty()) return {};
