@@ -18,6 +18,7 @@ struct SortContext : StoreGeometry {
         disks(disk_set),
         slice_buffers(packing.is_enabled ? arena->allocate(merge_thread_count * slice_buffer_size, stop) : Buffer()),
         pool(std::make_shared<BufferPool>(arena, layout.page_size, page_count, stop)) {}
+  ~SortContext() { pool->close(); }
 
   // Spills use the first buffers, since the final merge does not run meanwhile.
   MutableBytes get_slice_buffer(std::size_t thread_index) const {

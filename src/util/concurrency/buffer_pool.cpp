@@ -1,6 +1,7 @@
 #include "util/concurrency/buffer_pool.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "util/concurrency/memory_quarantine.h"
 #include "util/concurrency/wait.h"
@@ -46,6 +47,27 @@ void BufferPool::grow(std::size_t buffer_count, const std::stop_token& stop) {
   released_.notify_all();
 }
 
+void BufferPool::close() {
+  const MutexLock lock(mutex_);
+  const MutexLock slabs_lock(slabs_->mutex);
+  is_closed_ = true;
+  std::vector<std::byte*> free_addresses = std::exchange(free_addresses_, {});
+  if (free_addresses.size() == buffer_count_) return slabs_->buffers.clear();
+  std::ranges::sort(free_addresses);
+  for (Buffer& slab : std::exchange(slabs_->buffers, {})) {
+    // Only the arena takes back parts of what it has handed out.
+    if (slab.owner_ != arena_) {
+      slabs_->buffers.push_back(std::move(slab));
+      continue;
+    }
+    slab.owner_.reset();
+    for (std::size_t offset = 0; offset < slab.capacity(); offset += buffer_size_) {
+      Buffer part(arena_, {slab.data() + offset, buffer_size_});
+      if (!std::ranges::binary_search(free_addresses, part.data())) slabs_->buffers.push_back(std::move(part));
+    }
+  }
+}
+
 Buffer BufferPool::acquire(const std::stop_token& stop) {
   MutexLock lock(mutex_);
   wait_until(released_, lock, stop, [&]() REQUIRES(mutex_) { return !free_addresses_.empty(); });
@@ -83,6 +105,13 @@ Buffer BufferPool::take_free_buffer() {
 void BufferPool::release(MutableBytes memory) noexcept {
   {
     const MutexLock lock(mutex_);
+    if (is_closed_) {
+      const MutexLock slabs_lock(slabs_->mutex);
+      std::erase_if(slabs_->buffers, [&](const Buffer& slab) {
+        return slab.data() == memory.data() && slab.capacity() == memory.size();
+      });
+      return;
+    }
     if (MemoryQuarantine::is_quarantined(memory)) {
       const MutexLock slabs_lock(slabs_->mutex);
       memory = slabs_->buffers.emplace_back(replace_quarantined_memory(memory)).get_bytes();

@@ -27,6 +27,11 @@ class BufferPool final : public BufferOwner, public std::enable_shared_from_this
   // Adds `buffer_count` buffers, waiting until the arena has room.
   void grow(std::size_t buffer_count, const std::stop_token& stop = {});
 
+  // Returns the memory of the free buffers to the arena now, and that of each other buffer when it is released. A
+  // request on a hung disk would otherwise keep the whole pool. No buffer may be acquired afterwards, and the pool must
+  // have no sibling.
+  void close();
+
   // Waits for a free buffer. Throws CancelledError.
   Buffer acquire(const std::stop_token& stop = {});
 
@@ -60,6 +65,7 @@ class BufferPool final : public BufferOwner, public std::enable_shared_from_this
   mutable Mutex mutex_;
   std::condition_variable_any released_;
   std::size_t buffer_count_ GUARDED_BY(mutex_) = 0;
+  bool is_closed_ GUARDED_BY(mutex_) = false;
   // Used as a stack, so that a lightly loaded stage touches few pages.
   std::vector<std::byte*> free_addresses_ GUARDED_BY(mutex_);
 };

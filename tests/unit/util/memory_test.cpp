@@ -77,6 +77,23 @@ TEST(MemoryArenaTest, RefusesMoreThanItsCapacity) {
   EXPECT_THROW(std::make_shared<MemoryArena>(kMiB)->allocate(kMiB + 1), RefusedError);
 }
 
+TEST(BufferPoolTest, ClosedPoolKeepsOnlyTheBuffersThatAreInUse) {
+  const auto arena = std::make_shared<MemoryArena>(8 * kIoAlignment);
+  const auto pool = std::make_shared<BufferPool>(arena, kIoAlignment, 8);
+  Buffer first = pool->acquire();
+  Buffer second = pool->acquire();
+  std::ranges::fill(second.get_bytes(), std::byte{1});
+  pool->close();
+  EXPECT_EQ(arena->get_free_bytes(), 6 * kIoAlignment);
+  first = {};
+  EXPECT_EQ(arena->get_free_bytes(), 7 * kIoAlignment);
+  for (const Buffer& slab : arena->allocate_multiple(kIoAlignment, 7))
+    std::ranges::fill(slab.get_bytes(), std::byte{2});
+  EXPECT_EQ(std::ranges::count(second.get_bytes(), std::byte{1}), kIoAlignment);
+  second = {};
+  EXPECT_TRUE(arena->try_allocate(8 * kIoAlignment));
+}
+
 TEST(BufferPoolTest, KeepsItsMemoryUntilTheLastBufferIsDestroyed) {
   const auto arena = std::make_shared<MemoryArena>(kMiB);
   Buffer buffer = std::make_shared<BufferPool>(arena, 64 * kKiB, 4)->acquire();
