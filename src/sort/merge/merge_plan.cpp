@@ -31,17 +31,15 @@ std::uint64_t estimate_record_capacity(const StoreGeometry& geometry, const RunD
   // A batch first takes the pages that it would fill as raw blocks.
   double page_count = static_cast<double>(geometry.page_count - reserve) -
                       (static_cast<double>(geometry.batch_page_count) - full_page_count);
-  // A page of one record is never partly used.
-  const double partial_page_count = density.block_record_count > 1 ? 0.5 : 0;
   // The last page of a run is half empty.
-  const double batch_count = page_count / (full_page_count + partial_page_count + density.decode_page_count);
+  const double batch_count = page_count / (full_page_count + 0.5 + density.decode_page_count);
   const double range_batch_count = static_cast<double>(geometry.expected_record_count) / batch_record_count;
   if (range_batch_count <= batch_count) return static_cast<std::uint64_t>(batch_count * batch_record_count);
 
   // Every run that is not spilled lasts until the end of the range, and its first page is half consumed. The pages
   // for decompression stay reserved while about half of them are in use.
   const double run_count = std::min(range_batch_count, std::numbers::e * batch_count);
-  page_count -= run_count * (2 * partial_page_count + 1.5 * density.decode_page_count);
+  page_count -= run_count * (1 + 1.5 * density.decode_page_count);
   const double spilled_batch_count = range_batch_count - run_count;
   const auto disk_run_count = static_cast<std::size_t>(std::ceil(spilled_batch_count / batch_count));
   page_count -= static_cast<double>(disk_run_count) * (1 + 1.5 * density.decode_page_count) +
