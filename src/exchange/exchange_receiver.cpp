@@ -1,6 +1,7 @@
 #include "exchange/exchange_receiver.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "util/error.h"
 
@@ -75,6 +76,10 @@ std::vector<Buffer> ExchangeReceiver::try_start_frame(std::uint32_t sender_index
   if (!grants_.try_start_frame(sender_index, page_sizes.size(), pool_->get_free_count())) return pages;
   pages.reserve(page_sizes.size());
   for (const std::uint32_t size : page_sizes) pages.emplace_back(pool_->try_acquire()).resize(size);
+  // Their grant has used the credit for full pages, but compressed ones take less of the link.
+  const double filled_page_count =
+      std::accumulate(page_sizes.begin(), page_sizes.end(), 0.0) / static_cast<double>(page_size_);
+  grants_.add_link_credit(static_cast<double>(page_sizes.size()) - filled_page_count);
   return pages;
 }
 

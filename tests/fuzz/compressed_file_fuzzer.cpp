@@ -1,4 +1,4 @@
-// The frames of a compressed file, and its index.
+// The frames of a compressed file, its index, and the compressed pages of an exchange.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <algorithm>
@@ -6,6 +6,8 @@
 #include "fuzz_target.h"
 #include "record/frames/frame_codec.h"
 #include "record/frames/frame_decoder.h"
+#include "record/frames/page_compression.h"
+#include "storage/files/buffers.h"
 
 namespace pipesort::fuzz {
 namespace {
@@ -44,6 +46,15 @@ void test_file(Bytes file, const record::FramedFileShape& shape) {
   record::FrameIndex::parse_whole(shape, file.subspan(shape.get_index_offset()));
 }
 
+void test_page(Bytes bytes, const record::PageFormat& format) {
+  Buffer page = storage::allocate_heap_buffer(4 * bytes.size() + 1);
+  page.resize(bytes.size());
+  std::ranges::copy(bytes, page.data());
+  record::decompress_page(format, page);
+  check_property(page.size() <= page.capacity() && (page.size() - format.trailer_size) % format.record_size == 0,
+                 "a page decodes to whole records within its capacity");
+}
+
 }  // namespace
 
 void test_input(std::string_view input) {
@@ -55,6 +66,7 @@ void test_input(std::string_view input) {
   const auto damage = static_cast<std::byte>(provider.ConsumeIntegral<std::uint8_t>());
   const std::vector<std::byte> bytes = provider.ConsumeRemainingBytes<std::byte>();
 
+  allow_refusal<CorruptionError>([&] { test_page(bytes, {record_size + 1, /*trailer_size=*/record_count % 64U}); });
   test_frame(bytes, record_size, encoding, /*damaged_offset=*/record_count, damage);
   allow_refusal<CorruptionError>(
       [&] { record::FrameCodec::get_thread_instance().decode_frame(bytes, record_size, 1 + record_count % 512); });
