@@ -1,6 +1,6 @@
 #include "storage/partition/frame_index_cache.h"
 
-#include "util/units.h"
+#include "util/numeric.h"
 
 namespace pipesort::storage {
 namespace {
