@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "record/frames/frame_codec.h"
-#include "util/units.h"
+#include "util/numeric.h"
 
 namespace pipesort::record {
 namespace {

@@ -7,7 +7,7 @@
 #include "record/frames/frame_codec.h"
 #include "sort/runs/compression_policy.h"
 #include "util/buffer.h"
-#include "util/units.h"
+#include "util/numeric.h"
 
 // The stored form of a holder's segment: frames that follow each other through its pages, and through its file.
 namespace pipesort::sort {
