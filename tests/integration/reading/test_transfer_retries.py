@@ -62,7 +62,12 @@ def count_received_bytes(client):
 
 def wait_for_further_bytes(client, byte_count):
     min_bytes = count_received_bytes(client) + byte_count
-    wait_until(lambda: count_received_bytes(client) > min_bytes, f"the client has received {min_bytes} bytes")
+
+    def has_received_bytes():
+        assert client.process.poll() is None, client.wait(expected_exit_code=None).stderr
+        return count_received_bytes(client) > min_bytes
+
+    wait_until(has_received_bytes, f"the client has received {min_bytes} bytes")
 
 
 def test_lookup_of_many_keys_outlasts_a_rolling_reboot(start_cluster, tmp_path):
