@@ -148,11 +148,12 @@ def test_lookup_with_a_pending_key_outlasts_two_broken_connections(start_cluster
         first, second = (cluster.get_bytes("sorted", "--partition", index) for index in (0, 1))
         records = [first[500_000:500_100]] + [second[offset:offset + 100] for offset in range(0, len(second), 3000)]
         (tmp_path / "keys").write_text("".join(record[:10].hex() + "\n" for record in records))
-        cluster.throttle_workers("10MB/s")
+        # The searches must not end before the second corruption.
+        cluster.throttle_workers("2MB/s")
         cluster.set_disk_fault(0, 0, "hang")
         client = cluster.spawn("get", "sorted", "-", "--hex", "--keys-from", tmp_path / "keys")
         for _ in range(2):
-            wait_for_further_bytes(client, 10_000_000)
+            wait_for_further_bytes(client, 3_000_000)
             network.corrupt((1, CLIENTS))
         deadline = time.monotonic() + 2
         wait_until(lambda: client.process.poll() is not None or time.monotonic() > deadline, "the read is corrupted")
