@@ -44,7 +44,10 @@ void CompressionPolicy::record_block(std::size_t uncompressed_size, std::size_t 
   ratio_ = std::abs(ratio / ratio_ - 1) > kRatioNoise ? ratio : std::lerp(ratio_, ratio, kRatioSmoothing);
   const double cost =
       std::min(seconds, kMaxBlockSeconds) * disk_bytes_per_second / static_cast<double>(uncompressed_size);
-  relative_cost_ = std::lerp(relative_cost_, cost, kCostSmoothing);
+  // A probe stands for the blocks until the next, or else one busy moment would end compression for good.
+  const std::uint64_t block_count =
+      relative_cost_ > kMaxRelativeCost ? 1 + subtract_saturating(next_probe_index_, unprofitable_block_count_) : 1;
+  relative_cost_ = std::lerp(relative_cost_, cost, kCostSmoothing * static_cast<double>(block_count));
 }
 
 }  // namespace pipesort::sort

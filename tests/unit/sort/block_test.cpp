@@ -88,6 +88,13 @@ TEST(CompressionPolicyTest, StopsWhenTheCodecIsNotMuchFasterThanTheDisks) {
   EXPECT_LT(count_compressed_blocks(policy, 10'000, 2.0, 100e6), 1'000);
 }
 
+TEST(CompressionPolicyTest, ResumesSoonAfterTheCpuWasBusy) {
+  CompressionPolicy policy(CompressionMode::kAuto);
+  count_compressed_blocks(policy, 50'000, 2.0, 10e6);
+  ASSERT_EQ(policy.get_expected_ratio(), 1);
+  EXPECT_GT(count_compressed_blocks(policy, 10'000, 2.0, 600e6), 5'000);
+}
+
 TEST(BlockForecastTest, RanksBlocksOfLongRunsByKey) {
   const record::SortKeyFormat format(1, {{.offset = 0, .length = 1}});
   // With equal keys the ordinals decide. Run 0 has [0, 10000), and run 1 every tenth of [5000, 15000).
