@@ -46,6 +46,7 @@ void monitor_disks(Round& round, RecordSender& sender, const std::stop_token& st
   for (Stopwatch stopwatch; !round.state.read([](const RoundState& state) { return state.result.has_value(); });
        sleep_for(kMonitorInterval, stop)) {
     std::ranges::transform(meters, rates.begin(), &DiskMeter::measure_rate);
+    if (round.holder) round.holder->get_disk_rates().add_usage(*round.context.disks);
     const double seconds = stopwatch.restart();
     const double low_rate = round.state.read([](const RoundState& state) {
       return state.machine.get_sender().get_policy().get_advice().low_bytes_per_second();

@@ -2,30 +2,44 @@
 
 #include <algorithm>
 #include <cmath>
-
-#include "util/slowness.h"
+#include <utility>
 
 namespace pipesort::worker {
 namespace {
 
 // The means of equal disks differ by about this factor, because their requests have different sizes.
 constexpr double kMeanRateNoiseFactor = 1.02;
+// It covers dozens of requests, and follows a mild slowdown in about the time that the coordinator needs to find one.
+constexpr double kMeanRateWindowSeconds = 60;
 
 }  // namespace
 
-DiskRateEvidence collect_rate_evidence(const io::Disk& disk, const pb::DiskUsage* job_start) {
-  DiskRateEvidence evidence{disk.get_bytes_per_second(), disk.get_recent_rates()};
-  if (job_start == nullptr) return evidence;
-  const pb::DiskUsage usage = disk.get_usage();
-  const double busy_seconds = usage.busy_seconds() - job_start->busy_seconds();
-  const double seek_seconds =
-      static_cast<double>(usage.seek_count() - job_start->seek_count()) * disk.get_rates().seek_seconds();
-  // The time of the seeks is only an estimate.
-  if (busy_seconds < 2 * std::max(kRateWindowSeconds, seek_seconds)) return evidence;
-  const std::uint64_t bytes =
-      usage.bytes_read() + usage.bytes_written() - job_start->bytes_read() - job_start->bytes_written();
-  evidence.mean_rate = static_cast<double>(bytes) / (busy_seconds - seek_seconds);
-  return evidence;
+void MeanDiskRates::add_usage(const io::DiskSet& disks) {
+  const MutexLock lock(mutex_);
+  for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
+    const io::Disk& disk = disks.get_disk(index);
+    const pb::DiskUsage usage = disk.get_usage();
+    if (index == means_.size()) means_.push_back({usage, RateMeter(kMeanRateWindowSeconds)});
+    DiskMean& mean = means_[index];
+    const pb::DiskUsage start = std::exchange(mean.usage, usage);
+    const double seek_seconds =
+        static_cast<double>(usage.seek_count() - start.seek_count()) * disk.get_rates().seek_seconds();
+    const double seconds = usage.busy_seconds() - start.busy_seconds() - seek_seconds;
+    mean.meter.add_sample(
+        static_cast<double>(usage.bytes_read() + usage.bytes_written() - start.bytes_read() - start.bytes_written()),
+        seconds);
+    mean.transfer_seconds += seconds;
+    mean.seek_seconds += seek_seconds;
+  }
+}
+
+// The time of the seeks is only an estimate, so it must be the smaller part.
+std::optional<double> MeanDiskRates::find_rate(std::size_t disk_index) const {
+  const MutexLock lock(mutex_);
+  if (disk_index >= means_.size()) return std::nullopt;
+  const DiskMean& mean = means_[disk_index];
+  if (mean.transfer_seconds < std::max(2 * kRateWindowSeconds, mean.seek_seconds)) return std::nullopt;
+  return mean.meter.get_rate();
 }
 
 pb::DiskScan describe_disk_scan(const DiskRateEvidence& evidence, double bytes) {

@@ -104,6 +104,19 @@ TEST_F(SlowdownDetectorTest, LowRateWithoutASlowDiskIsNoise) {
   EXPECT_FALSE(run_ticks());
 }
 
+TEST_F(SlowdownDetectorTest, MildSlowdownCountsOnceSaturatedDisksHaveLostEnoughTime) {
+  states_[kSlowIndex].bytes_per_second = 0.7 * kRate;
+  states_[kSlowIndex].busy_fraction = 0.7;
+  EXPECT_FALSE(run_ticks(300));
+  states_[kSlowIndex].busy_fraction = 1;
+  EXPECT_FALSE(run_ticks(50));
+  // A short recovery does not erase the evidence.
+  states_[kSlowIndex].bytes_per_second = kRate;
+  EXPECT_FALSE(run_ticks(2));
+  states_[kSlowIndex].bytes_per_second = 0.7 * kRate;
+  EXPECT_TRUE(run_ticks(15).value().is_mild);
+}
+
 TEST_F(SlowdownDetectorTest, DisksWithSpareTimeMaySlowDown) {
   for (PlannedDiskWork& work : work_) work.own_bytes /= 2;
   slow_down(0.6);

@@ -8,6 +8,7 @@
 #include "coordinator/sort/groups/merge_ranges.h"
 #include "coordinator/sort/sort_progress.h"
 #include "plan/group_model.h"
+#include "plan/groups/disk_shares.h"
 #include "util/slowness.h"
 
 namespace pipesort::coordinator {
@@ -59,12 +60,13 @@ void describe_remaining_work(const plan::SortShape& shape, const pb::RoundPlan& 
 SlowdownDetector make_slowdown_detector(const plan::SortShape& shape, const pb::RoundPlan& plan,
                                         std::span<const pb::MemberCapacity> capacities) {
   const bool is_merge = plan.kind() == pb::merge_round;
+  const std::vector<plan::MemberDisks> planned_disks = plan::list_member_disks(capacities, shape.get_bytes());
   std::vector<PlannedDiskWork> work(capacities.size());
   for (int index = 0; index < std::ssize(capacities); ++index) {
     const pb::MemberCapacity& capacity = capacities[index];
     PlannedDiskWork& member = work[index];
+    member.bytes_per_second = planned_disks[index].get_bytes_per_second();
     for (const pb::DiskScan& disk : capacity.disk_scans()) {
-      member.bytes_per_second += disk.bytes_per_second();
       (is_merge || !shape.has_protected_input() ? member.own_bytes : member.fetchable_bytes) += disk.bytes();
     }
     member.own_bytes +=

@@ -11,6 +11,8 @@ namespace {
 
 // A job ends at most this many rounds for slower disks, late members and workers that join.
 constexpr std::uint32_t kMaxBalancedRoundCount = 8;
+// Mild slowdowns leave the others to the faults that cost more.
+constexpr std::uint32_t kMaxMildlyBalancedRoundCount = 3;
 // A truncated round waits this long for the merges of its last quarter of members.
 constexpr double kLastMergesTimeoutSeconds = 2;
 constexpr std::uint32_t kLastMergesDivisor = 4;
@@ -55,6 +57,7 @@ bool RoundBalancer::check_disks(bool may_end_round) {
     if (!faults_.try_add_slow_member(index, reason)) slowdown_detector_.value().keep_member(index);
     return false;
   }
+  if (slowdown->is_mild && progress_.balanced_round_count() >= kMaxMildlyBalancedRoundCount) return false;
   // A partition that a consumer expects stays on its worker, whatever the rates are.
   if (plan_.kind() == pb::merge_round && parameters_.partition_control.is_active()) return false;
   context_.add_event("work_rebalanced", fmt::format("worker {} gets less work: {}", members_.get_name(index), reason));

@@ -16,6 +16,10 @@ constexpr double kMaxSlowedPace = 0.9;
 constexpr double kMaxSevereRelativeRate = 0.125;
 // Disks that delay a round are busy. The rate of an idle one may stem from a single request whose thread had no core.
 constexpr double kMinDelayingBusyFraction = 0.2;
+// Without a slow disk, only saturated disks count, and only for a delay of this part of the round: moved ranges cost
+// seeks.
+constexpr double kMinSaturatedBusyFraction = 0.85;
+constexpr double kMinMildDelayFraction = 0.05;
 // Among a thousand disks, one is nearly always slow for a moment. So a slowdown must last until it has cost this part
 // of the delay that justifies another round.
 constexpr double kMinLostDelayFraction = 0.25;
@@ -42,6 +46,32 @@ bool SlowdownDetector::is_removal_faster(const DiskWorkState& member, double wai
   const double delay_seconds =
       member.remaining_bytes / std::max(1.0, member.bytes_per_second) - member.remaining_fraction * round_seconds_;
   return std::max(delay_seconds, waited_seconds) > min_delay_seconds_ + member.removal_seconds;
+}
+
+// A cumulative sum, because the rate of a worker that pauses now and then is often normal for a moment.
+std::optional<DiskSlowdown> SlowdownDetector::find_mild_slowdown(std::span<const DiskWorkState> members,
+                                                                 double elapsed_seconds, double typical_pace,
+                                                                 double typical_rate) {
+  std::optional<DiskSlowdown> slowdown;
+  for (const DiskWorkState& member : members) {
+    Deficit& deficit = deficits_[member.member_index];
+    deficit.seconds += elapsed_seconds;
+    deficit.paced_seconds +=
+        elapsed_seconds * (member.busy_fraction < kMinSaturatedBusyFraction ? 1 : get_pace(member) / typical_pace);
+    const double lost_seconds = kMaxSlowedPace * deficit.seconds - deficit.paced_seconds;
+    if (lost_seconds <= 0) deficit = {};
+    if (lost_seconds < min_delay_seconds_) continue;
+    const PlannedDiskWork& work = work_.at(member.member_index);
+    const double rate = work.bytes_per_second * typical_pace * deficit.paced_seconds / deficit.seconds;
+    // Other members take over only the reads of a slow disk.
+    const double bytes = work.own_bytes + (member.has_slow_disk ? 0 : work.fetchable_bytes);
+    const double planned_seconds =
+        std::max(round_seconds_, bytes / std::max(1.0, work.bytes_per_second * typical_pace));
+    const double delay_seconds = member.remaining_fraction * (bytes / std::max(1.0, rate) - planned_seconds);
+    if (delay_seconds > std::max(min_delay_seconds_, kMinMildDelayFraction * round_seconds_))
+      slowdown = {.member_index = member.member_index, .relative_rate = rate / typical_rate, .is_mild = true};
+  }
+  return slowdown;
 }
 
 std::optional<DiskSlowdown> SlowdownDetector::find_slowdown(std::span<const DiskWorkState> members, double seconds,
@@ -82,7 +112,9 @@ std::optional<DiskSlowdown> SlowdownDetector::find_slowdown(std::span<const Disk
     if (!slowest || relative_rate < slowest->relative_rate)
       slowest = DiskSlowdown{member.member_index, relative_rate, is_severe};
   }
-  return slowest;
+  const double elapsed_seconds = seconds - std::exchange(check_seconds_, seconds).value_or(seconds);
+  if (slowest || is_truncated || work_.empty()) return slowest;
+  return find_mild_slowdown(members, elapsed_seconds, typical_pace, typical_rate);
 }
 
 }  // namespace pipesort::coordinator

@@ -40,6 +40,8 @@ struct DiskSlowdown {
   // Even its share of the parity and its queued writes would delay the job, so less work cannot help, and the delay
   // exceeds the cost of removing it.
   bool is_severe = false;
+  // None of its disks counts as slow, but together they have been saturated and below the planned rate for long.
+  bool is_mild = false;
 };
 
 // Finds a member whose disks have slowed down so much since its round was planned that another round, which is planned
@@ -59,6 +61,15 @@ class SlowdownDetector {
   void keep_member(std::uint32_t member_index) { kept_indexes_.insert(member_index); }
 
  private:
+  // Of a member that has been below its planned rate.
+  struct Deficit {
+    // The time for which that has lasted, and the integral of its pace over that time.
+    double seconds = 0;
+    double paced_seconds = 0;
+  };
+
+  std::optional<DiskSlowdown> find_mild_slowdown(std::span<const DiskWorkState> members, double elapsed_seconds,
+                                                 double typical_pace, double typical_rate);
   double get_pace(const DiskWorkState& member) const;
   double estimate_delay_seconds(const DiskWorkState& member, double typical_pace) const;
   bool is_removal_faster(const DiskWorkState& member, double waited_seconds) const;
@@ -72,6 +83,8 @@ class SlowdownDetector {
   std::map<std::uint32_t, double> delay_start_seconds_;
   // Since when it has only had queued writes left.
   std::map<std::uint32_t, double> sync_start_seconds_;
+  std::map<std::uint32_t, Deficit> deficits_;
+  std::optional<double> check_seconds_;
 };
 
 }  // namespace pipesort::coordinator
