@@ -89,6 +89,7 @@ TEST_F(SlowdownDetectorTest, SeverelySlowMemberStaysIfItsRemovalCostsMore) {
 TEST_F(SlowdownDetectorTest, QueuedWritesAreAwaitedForAsLongAsARemovalCosts) {
   slow_down(0.01);
   states_[kSlowIndex].remaining_fraction = states_[kSlowIndex].remaining_bytes = 0;
+  states_[kSlowIndex].is_syncing = true;
   states_[kSlowIndex].removal_seconds = 20;
   EXPECT_FALSE(run_ticks(30));
   EXPECT_TRUE(run_ticks(5).value().is_severe);

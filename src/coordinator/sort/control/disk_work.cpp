@@ -46,13 +46,17 @@ void describe_remaining_work(const plan::SortShape& shape, const pb::RoundPlan& 
     for (const pb::DiskBacklog& backlog : progress.backlogs())
       state.remaining_bytes += static_cast<double>(backlog.first_read_bytes());
   } else {
-    state.remaining_bytes = round_fraction * (kOwnOutputFraction * shape.get_bytes() / members.get_count() +
-                                              get_spilled_bytes(progress, shape.record_size));
+    // Without parity it can offload all of its output, and abandons runs that delay it.
+    if (shape.has_output_parity)
+      state.remaining_bytes = round_fraction * (kOwnOutputFraction * shape.get_bytes() / members.get_count() +
+                                                get_spilled_bytes(progress, shape.record_size));
     // Another scan may be due anyway.
     if (!plan.is_truncated() && progress.abandonment_reason().empty())
       state.removal_seconds += plan.predicted_scan_seconds();
   }
-  if (progress.phase() == pb::RoundProgress::sync) state.remaining_bytes = 0;
+  state.is_syncing = progress.phase() == pb::RoundProgress::sync ||
+                     (plan.kind() == pb::distribution_round && (plan.is_truncated() || progress.is_sealed()));
+  if (state.is_syncing) state.remaining_bytes = 0;
 }
 
 }  // namespace
@@ -101,7 +105,7 @@ std::vector<DiskWorkState> list_disk_work_states(const plan::SortShape& shape, c
   const auto record_count = static_cast<double>(shape.get_input_record_count());
   const double round_fraction = plan.kind() == pb::distribution_round
                                     ? get_remaining_fraction(scanned_count, plan.scanned_fraction() * record_count)
-                                    : get_remaining_fraction(output_count, record_count);
+                                    : get_remaining_fraction(output_count, static_cast<double>(shape.record_count));
   for (std::size_t position = 0; position < states.size(); ++position) {
     DiskWorkState& state = states[position];
     state.has_slow_disk = is_slow(min_rates[position], typical_rate);

@@ -94,7 +94,7 @@ std::optional<DiskSlowdown> SlowdownDetector::find_slowdown(std::span<const Disk
     if (!member.has_slow_disk || member.busy_fraction < kMinDelayingBusyFraction) continue;
     const double relative_rate = member.bytes_per_second / typical_rate;
     double waited_seconds = 0;
-    if (member.remaining_bytes == 0) {
+    if (member.is_syncing) {
       const double sync_start_seconds = previous_sync_starts.try_emplace(member.member_index, seconds).first->second;
       waited_seconds = seconds - (sync_start_seconds_[member.member_index] = sync_start_seconds);
     }

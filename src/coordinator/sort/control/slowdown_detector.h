@@ -27,8 +27,10 @@ struct DiskWorkState {
   double remaining_fraction = 1;
   // The recent mean over its disks.
   double busy_fraction = 1;
-  // What its own disks still have to transfer. It is zero once they only finish queued writes, whose size is unknown.
+  // What its own disks still have to transfer, without the queued writes, whose size is unknown.
   double remaining_bytes = 0;
+  // It has only those left.
+  bool is_syncing = false;
   // What the job would lose without the member, besides a change of rounds.
   double removal_seconds = 0;
 };
