@@ -10,7 +10,7 @@
 #include "plan/ranges/splitters.h"
 #include "sort/partition/sample.h"
 #include "util/random_id.h"
-#include "util/slowness.h"
+#include "worker/round/disk_scan.h"
 #include "worker/round/presorted_index.h"
 #include "worker/round/sample_filter.h"
 #include "worker/round/sample_reader.h"
@@ -31,17 +31,6 @@ constexpr std::size_t kClusterSplitterBytes = 4 * kMiB;
 constexpr std::size_t kMaxProbeBytes = 64 * kKiB;
 // The disk traffic that one processor can keep up with.
 constexpr double kDiskRatePerThread = 1e9;
-
-// A pause lowers the rate of one request, so the higher one counts. Only the disk's estimate shows an overdue request.
-pb::DiskScan describe_disk_scan(const io::Disk& disk, double bytes) {
-  const auto [lower_rate, higher_rate] = std::ranges::minmax(disk.get_recent_rates());
-  pb::DiskScan scan;
-  scan.set_bytes(bytes);
-  const double estimate = disk.get_bytes_per_second();
-  scan.set_bytes_per_second(higher_rate == 0 || is_slow(estimate, higher_rate) ? estimate : higher_rate);
-  scan.set_noise_factor(lower_rate > 0 ? higher_rate / lower_rate : HUGE_VAL);
-  return scan;
-}
 
 class Sampler {
  public:
@@ -230,7 +219,10 @@ class Sampler {
     for (std::size_t index = 0; index < scan_bytes.size(); ++index) {
       capacity.set_scan_seconds(std::max(capacity.scan_seconds(), scan_bytes[index] / get_disk_rate(index)));
       if (const io::Disk& disk = disks.get_disk(index); disk.is_usable())
-        *capacity.add_disk_scans() = describe_disk_scan(disk, scan_bytes[index]);
+        *capacity.add_disk_scans() =
+            describe_disk_scan({disk.get_bytes_per_second(), disk.get_recent_rates(),
+                                round_.holder ? round_.holder->get_disk_rates().find_rate(index) : std::nullopt},
+                               scan_bytes[index]);
     }
     spdlog::info("capacity_measured disk_bytes_per_second={:.0f} link_bytes_per_second={:.0f} scan_seconds={:.1f}",
                  capacity.disk_bytes_per_second(), capacity.link_bytes_per_second(), capacity.scan_seconds());
