@@ -10,6 +10,7 @@
 #include "proto/control.pb.h"
 #include "sort/buckets/bucket_writer.h"
 #include "util/concurrency/mutex.h"
+#include "worker/round/disk_scan.h"
 #include "worker/task.h"
 
 namespace pipesort::worker {
@@ -23,6 +24,8 @@ class Holder {
   sort::BucketStore& get_store() const { return *store_; }
   // Of the arena.
   std::size_t get_memory_bytes() const { return memory_bytes_; }
+  // The rounds keep them up to date.
+  MeanDiskRates& get_disk_rates() { return disk_rates_; }
 
   // Only the first call has an effect. The result lives as long as the holder.
   const sort::BucketLayout& set_buckets(const std::vector<sort::Bucket>& buckets);
@@ -48,6 +51,7 @@ class Holder {
 
   const std::shared_ptr<sort::BucketStore> store_;
   const std::size_t memory_bytes_;
+  MeanDiskRates disk_rates_;
 
   mutable Mutex mutex_;
   std::function<void()> notify_ GUARDED_BY(mutex_);
