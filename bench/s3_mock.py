@@ -12,6 +12,7 @@ import uuid
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cached_property
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
@@ -83,8 +84,13 @@ class Response:
 
 @dataclass
 class StoredBytes:
-    data: bytes
+    parts: list[bytes]
     etag: str
+
+    # Joining the parts at their completion would make the mock the bottleneck of an export.
+    @cached_property
+    def data(self) -> bytes:
+        return b"".join(self.parts)
 
 
 def format_element(name: str, *children: str, **fields: object) -> str:
@@ -97,7 +103,7 @@ def make_error(status: int, code: str, message: str = "") -> Response:
 
 
 def store_bytes(data: bytes) -> StoredBytes:
-    return StoredBytes(data, f'"{hashlib.md5(data).hexdigest()}"')
+    return StoredBytes([data], f'"{hashlib.md5(data).hexdigest()}"')
 
 
 class RequestHandler(BaseHTTPRequestHandler):
@@ -240,9 +246,9 @@ class MockStore(ThreadingHTTPServer):
         keys = sorted(key for key in self.objects if key.startswith(prefix) and key > start)[:self.page_size + 1]
         entries = {
             key.encode().hex(): format_element(
-                "Contents", Key=quote_plus(key, "/"), Size=len(self.objects[key].data), ETag=self.objects[key].etag
+                "Contents", Key=quote_plus(key, "/"), Size=sum(map(len, stored.parts)), ETag=stored.etag
             )
-            for key in keys
+            for key, stored in zip(keys, map(self.objects.__getitem__, keys))
         }
         return self.make_page("ListBucketResult", entries, "NextContinuationToken", EncodingType="url")
 
@@ -273,6 +279,6 @@ class MockStore(ThreadingHTTPServer):
         contents = [parts[int(number)].data for number, _ in listed]
         if any(len(data) < MIN_PART_SIZE for data in contents[:-1]):
             return make_error(400, "EntityTooSmall")
-        self.objects[request.key] = StoredBytes(b"".join(contents), f'"{uuid.uuid4().hex}-{len(contents)}"')
+        self.objects[request.key] = StoredBytes(contents, f'"{uuid.uuid4().hex}-{len(contents)}"')
         del self.uploads[upload]
         return Response(body=format_element("CompleteMultipartUploadResult", Key=request.key).encode())

@@ -18,6 +18,8 @@ namespace {
 constexpr std::size_t kMaxUploadPartBytes = 16 * kMiB;
 // An object has up to this many parts' worth of records. That leaves room for a CSV of 19 times their size.
 constexpr std::uint64_t kMaxRecordPartCount = 512;
+// The disks are idle while each stream uploads its last part, so that should be a small share.
+constexpr std::uint64_t kMinPartsPerStream = 32;
 // Smaller objects would keep more requests in flight only for a moment.
 constexpr std::uint64_t kMinObjectBytes = 8 * kMiB;
 
@@ -30,6 +32,13 @@ struct UploadStreams {
   std::size_t encoder_bytes = 0;
 };
 
+std::uint64_t count_section_bytes(const pb::DatasetTaskSpec& spec) {
+  std::uint64_t total_bytes = 0;
+  for (const pb::Section& section : spec.export_().sections())
+    total_bytes += section.record_count() * spec.record_size();
+  return total_bytes;
+}
+
 UploadStreams plan_upload_streams(const TaskRun& run, std::size_t connection_bytes) {
   const std::size_t task_bytes = run.get_stream_memory_bytes(/*stream_count=*/1, SIZE_MAX);
   const std::size_t heap_bytes = estimate_encoder_memory(run.get_spec().export_()) + connection_bytes;
@@ -38,8 +47,9 @@ UploadStreams plan_upload_streams(const TaskRun& run, std::size_t connection_byt
       std::clamp<std::size_t>(task_bytes / (2 * net::kMinPartBytes + heap_bytes), 1, kMaxObjectRequestCount);
   const std::size_t stream_bytes = task_bytes / streams.count;
   const std::size_t buffer_bytes = std::max(subtract_saturating(stream_bytes, heap_bytes), net::kMinPartBytes + kMiB);
-  streams.part_bytes =
-      std::clamp<std::size_t>(round_down(buffer_bytes / 2, kMiB), net::kMinPartBytes, kMaxUploadPartBytes);
+  const std::size_t share_bytes = count_section_bytes(run.get_spec()) / streams.count / kMinPartsPerStream;
+  streams.part_bytes = std::clamp<std::size_t>(round_down(std::min(buffer_bytes / 2, share_bytes), kMiB),
+                                               net::kMinPartBytes, kMaxUploadPartBytes);
   streams.reader_bytes = std::min(buffer_bytes - streams.part_bytes, kMaxExportReaderBytes);
   streams.encoder_bytes =
       subtract_saturating(stream_bytes, streams.part_bytes + streams.reader_bytes + connection_bytes);
@@ -48,9 +58,7 @@ UploadStreams plan_upload_streams(const TaskRun& run, std::size_t connection_byt
 
 // Returns pieces that keep all streams busy until the end, in an order in which the disks take turns.
 std::vector<ExportPiece> cut_objects(const pb::DatasetTaskSpec& spec, const UploadStreams& streams) {
-  std::uint64_t total_bytes = 0;
-  for (const pb::Section& section : spec.export_().sections())
-    total_bytes += section.record_count() * spec.record_size();
+  const std::uint64_t total_bytes = count_section_bytes(spec);
   const std::uint64_t wave_count =
       std::max<std::uint64_t>(divide_rounding_up(total_bytes, streams.count * kMaxRecordPartCount * streams.part_bytes),
                               spec.export_().sections_size() > 1 ? 4 : 1);

@@ -42,15 +42,6 @@ std::vector<std::string> split_path(const fs::path& path) {
 
 bool has_wildcard(const std::string& component) { return component.find_first_of("*?[\\") != std::string::npos; }
 
-bool is_match(const std::string& pattern, const std::string& name) {
-  // In the C locale, ? and [...] would match one byte of a character.
-  static const locale_t kUtf8Locale = ::newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
-  locale_t previous_locale = ::uselocale(kUtf8Locale);
-  const int result = ::fnmatch(pattern.c_str(), name.c_str(), 0);
-  ::uselocale(previous_locale);
-  return result == 0 || pattern == name;
-}
-
 const fs::path* find_containing_root(const fs::path& resolved_path, const PathList& roots) {
   const auto root =
       std::ranges::find_if(roots, std::bind_front(storage::is_within_directory, std::cref(resolved_path)));
@@ -98,7 +89,7 @@ class OutsidePathResolver {
 };
 
 bool starts_with_root(Components pattern, Components root) {
-  return pattern.size() >= root.size() && std::ranges::equal(pattern.first(root.size()), root, is_match);
+  return pattern.size() >= root.size() && std::ranges::equal(pattern.first(root.size()), root, matches_glob_component);
 }
 
 // Forwards to a MemoryCallback until it is disconnected, because an abandoned walk outlives its task. Thread-safe.
@@ -244,7 +235,7 @@ class RootWalker {
   std::vector<std::string> list_names(const fs::path& directory, Components pattern) const {
     std::vector<std::string> names;
     const auto add_name = [&](std::string name) {
-      if (!pattern.empty() && !is_match(pattern.front(), name)) return;
+      if (!pattern.empty() && !matches_glob_component(pattern.front(), name)) return;
       memory_->reserve_memory(name.size() + kEntryOverheadBytes);
       names.push_back(std::move(name));
     };
@@ -343,7 +334,7 @@ void walk_linked_roots(GlobWalker& walker, Components pattern, const PathList& r
       }
       // Like a shell, it finds nothing in what it cannot list.
       io::get_file_system().scandir(directory, [&](const std::string& name) {
-        if (is_match(pattern[index], name)) add_path(directory / name);
+        if (matches_glob_component(pattern[index], name)) add_path(directory / name);
       });
     }
     std::erase_if(next_paths, [&](const fs::path& path) {
@@ -378,6 +369,15 @@ void walk_roots(GlobWalker& walker, const std::string& pattern, const PathList& 
 }
 
 }  // namespace
+
+bool matches_glob_component(const std::string& pattern, const std::string& name) {
+  // In the C locale, ? and [...] would match one byte of a character.
+  static const locale_t kUtf8Locale = ::newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  locale_t previous_locale = ::uselocale(kUtf8Locale);
+  const int result = ::fnmatch(pattern.c_str(), name.c_str(), 0);
+  ::uselocale(previous_locale);
+  return result == 0 || pattern == name;
+}
 
 bool is_below_roots(const fs::path& path, const PathList& roots) {
   return find_containing_root(io::resolve_existing_prefix(path), roots) != nullptr;

@@ -33,6 +33,9 @@ using MemoryCallback = std::function<void(std::size_t size)>;
 
 using RootCallback = std::function<void(const std::filesystem::path& root)>;
 
+// `pattern` is one component, which may use *, ? and [...]. It also matches the name that it spells.
+bool matches_glob_component(const std::string& pattern, const std::string& name);
+
 // Returns whether `path`, with its symbolic links resolved, is one of `roots` or lies below one. It need not exist.
 bool is_below_roots(const std::filesystem::path& path, const PathList& roots);
 
