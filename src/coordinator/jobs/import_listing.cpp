@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/jobs/object_import.h"
 #include "record/sort_key.h"
 #include "util/fingerprint.h"
 #include "util/request_lists.h"
@@ -108,6 +109,11 @@ void require_import_answers(const TaskOutcomes& outcomes) {
 void require_complete_roots(const pb::ImportRequest& request, const WorkerMap& workers, const TaskOutcomes& outcomes) {
   if (has_expected_count(request)) return;
   for (const auto& [worker, outcome] : outcomes) {
+    if (const auto& failures = outcome.report.dataset_result().import_root_failures();
+        is_object_import(request) && !failures.empty()) {
+      throw InvalidInputError("{}; to import the objects as they are, pass --expect-files or --expect-records",
+                              failures[0]);
+    }
     require_mounted_roots(worker, outcome.report.dataset_result().unmounted_root_failures());
     // Shared files lie neither on a worker's machine nor on its disks.
     if (request.mode() == pb::ImportRequest::shared) continue;

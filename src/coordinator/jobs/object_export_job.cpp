@@ -3,14 +3,12 @@
 #include "coordinator/jobs/export_selection.h"
 #include "coordinator/jobs/export_steps.h"
 #include "coordinator/jobs/sections.h"
+#include "coordinator/jobs/store_failures.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "storage/files/export_file_name.h"
 
 namespace pipesort::coordinator {
 namespace {
-
-// One or two workers may be cut off from the store. After more such failures, the store itself is taken to be down.
-constexpr int kMaxStoreFailureCount = 3;
 
 // Returns the parts of `sections` that lie within one of `ranges`. Both are in record order, and may be divided
 // differently.
@@ -88,7 +86,8 @@ class ObjectExportJob final : public Job {
     const std::vector<std::string> live_workers = list_live_workers(context_.get_workers());
     std::vector<std::string> workers = live_workers;
     std::erase_if(workers, [this](const std::string& worker) {
-      return failed_workers_.contains(worker) || context_.get_workers().at(worker).is_draining;
+      return crashing_workers_.contains(worker) || store_failures_.get_workers().contains(worker) ||
+             context_.get_workers().at(worker).is_draining;
     });
     return workers.empty() ? live_workers : workers;
   }
@@ -102,20 +101,9 @@ class ObjectExportJob final : public Job {
 
   // Returns whether a task has failed. Throws Error once repetitions are futile.
   bool record_failures(const TaskOutcomes& outcomes) {
-    std::string store_failure;
+    store_failures_.record_outcomes(outcomes);
     for (const auto& [worker, outcome] : outcomes) {
-      const pb::TaskFailure& failure = outcome.report.failure();
-      if (get_export_result(outcome).objects().is_store_unavailable()) {
-        store_failure = attribute_error(worker, failure.error().message());
-        failed_workers_.insert(worker);
-      } else if (failure.is_loss() && !lost_workers_.insert(worker).second) {
-        // It keeps crashing.
-        failed_workers_.insert(worker);
-      }
-    }
-    if (!store_failure.empty() &&
-        (++store_failure_count_ == kMaxStoreFailureCount || failed_workers_.contains(list_participants().front()))) {
-      throw Error(ErrorCode::kFailed, "{}", store_failure);
+      if (outcome.report.failure().is_loss() && !lost_workers_.insert(worker).second) crashing_workers_.insert(worker);
     }
     return record_read_failures(context_, retries_, outcomes);
   }
@@ -266,9 +254,9 @@ class ObjectExportJob final : public Job {
   ManifestPointer dataset_;
   TaskGroup tasks_;
   RetryBudget retries_;
-  int store_failure_count_ = 0;
+  StoreFailures store_failures_;
   std::set<std::string> lost_workers_;
-  std::set<std::string> failed_workers_;
+  std::set<std::string> crashing_workers_;
   // What all tasks have in common.
   pb::ExportTask task_;
   pb::ExportGeneration generation_;

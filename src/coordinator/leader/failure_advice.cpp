@@ -1,5 +1,6 @@
 #include "coordinator/leader/failure_advice.h"
 
+#include "coordinator/jobs/object_import.h"
 #include "coordinator/leader/job_descriptor.h"
 #include "net/s3/object_url.h"
 
@@ -34,8 +35,7 @@ std::string_view get_remedy(const Error& error, const pb::JobStatus& status) {
     return "look for a hung disk or mount in 'pipesort nodes' and the workers' logs, and restart that worker";
   }
   if (const pb::JobRequest& request = status.request();
-      net::is_object_url(request.export_().directory()) || net::is_object_url(request.import().glob()) ||
-      std::ranges::any_of(request.import().globs(), net::is_object_url)) {
+      net::is_object_url(request.export_().directory()) || is_object_import(request.import())) {
     return "correct the cause that the error names, in the object store or in the workers' s3_* settings";
   }
   if (status.counters().contains("round_limit_reached")) {

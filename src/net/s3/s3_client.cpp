@@ -1,5 +1,6 @@
 #include "net/s3/s3_client.h"
 
+#include <algorithm>
 #include <charconv>
 #include <pugixml.hpp>
 

@@ -11,6 +11,11 @@ namespace pipesort::net {
 inline constexpr std::size_t kMinPartBytes = 5 * kMiB;
 inline constexpr std::size_t kMaxPartCount = 10'000;
 
+// Returns the heap memory of each concurrent request. libcurl loads the certificate authorities for each connection.
+inline std::size_t get_connection_heap_bytes(const S3Settings& settings) {
+  return settings.endpoint.uses_tls ? 2 * kMiB : kMiB / 2;
+}
+
 // One version of an object. An ETag has no quotes.
 struct ObjectVersion {
   ObjectUrl url;
@@ -34,10 +39,7 @@ struct MultipartUpload {
 class S3Client {
  public:
   S3Client(const std::shared_ptr<const S3Settings>& settings, std::vector<ObjectUrl> roots, S3Timeouts timeouts)
-      : session_(settings, timeouts), roots_(std::move(roots)), uses_tls_(settings->endpoint.uses_tls) {}
-
-  // Returns the heap memory of each concurrent request. libcurl loads the system's certificates for each connection.
-  std::size_t get_connection_heap_bytes() const { return uses_tls_ ? 2 * kMiB : kMiB / 2; }
+      : session_(settings, timeouts), roots_(std::move(roots)) {}
 
   // Calls `visit` for each object whose key begins with that of `prefix`.
   void list_objects(const ObjectUrl& prefix, const std::function<void(ObjectVersion)>& visit,
@@ -70,7 +72,6 @@ class S3Client {
 
   S3Session session_;
   const std::vector<ObjectUrl> roots_;
-  const bool uses_tls_;
 };
 
 }  // namespace pipesort::net

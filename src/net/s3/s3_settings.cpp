@@ -63,7 +63,7 @@ S3Endpoint parse_s3_endpoint(const std::string& url) {
   if (url.size() > kMaxEndpointSize || !std::regex_match(url, match, kPattern)) {
     throw InvalidInputError("s3_endpoint must have the form https://HOST or https://HOST:PORT, without a user or path");
   }
-  const S3Endpoint endpoint{match[1] == "https", match[2].str() + match[5].str()};
+  S3Endpoint endpoint{match[1] == "https", match[2].str() + match[5].str()};
   if (!endpoint.uses_tls && !is_loopback_host(match[3].str() + match[4].str())) {
     throw InvalidInputError("s3_endpoint={} is not on loopback, so it must use https://", url);
   }

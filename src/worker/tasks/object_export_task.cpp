@@ -44,13 +44,7 @@ void run_object_export_step(TaskRun& run, pb::ExportResult& result, const std::s
 
 void run_object_export_task(TaskRun& run, const std::stop_token& stop) {
   pb::DatasetTaskResult result;
-  try {
-    run_object_export_step(run, *result.mutable_export_(), stop);
-  } catch (const net::StoreUnavailableError&) {
-    result.mutable_export_()->mutable_objects()->set_is_store_unavailable(true);
-    run.add_result(result);
-    throw;
-  }
+  run_object_export_step(run, *result.mutable_export_(), stop);
   run.add_result(result);
 }
 

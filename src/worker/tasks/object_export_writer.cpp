@@ -149,13 +149,14 @@ std::uint64_t compute_part_fingerprint(const std::vector<std::string>& part_etag
 void upload_export_objects(TaskRun& run, net::S3Client& client, const net::ObjectUrl& prefix,
                            const std::stop_token& stop) {
   const storage::StorageContext& storage = run.get_context().storage;
-  const UploadStreams streams = plan_upload_streams(run, client.get_connection_heap_bytes());
+  const std::size_t connection_bytes = net::get_connection_heap_bytes(*run.get_context().s3);
+  const UploadStreams streams = plan_upload_streams(run, connection_bytes);
   const std::vector<ExportPiece> pieces = cut_objects(run.get_spec(), streams);
   const std::size_t stream_count = std::min(streams.count, pieces.size());
   std::vector<net::MultipartUpload> uploads(pieces.size());
   std::atomic<std::size_t> next_index = 0;
   const auto run_stream = [&](std::size_t /*stream_index*/, const std::stop_token& stream_stop) {
-    const Buffer connection_memory = storage.arena->withhold(client.get_connection_heap_bytes(), stream_stop);
+    const Buffer connection_memory = storage.arena->withhold(connection_bytes, stream_stop);
     const Buffer buffer = storage.arena->allocate(streams.part_bytes, stream_stop);
     const PieceEncoder encoder(run, {streams.encoder_bytes, run.get_context().hardware.thread_count() / stream_count},
                                stream_stop);

@@ -22,21 +22,27 @@ class ObjectSource final : public record::ByteSource {
       byte_count += range.end - range.begin;
       max_range_bytes = std::max(max_range_bytes, range.end - range.begin);
     }
-    const std::size_t connection_bytes = client_->get_connection_heap_bytes();
+    const std::size_t connection_bytes = net::get_connection_heap_bytes(*context.s3);
     const std::size_t share_bytes = subtract_saturating(memory_bytes / kMaxObjectRequestCount, connection_bytes);
     const std::size_t request_bytes = std::min(
         {std::clamp(share_bytes, kMinObjectRequestBytes, kMaxObjectRequestBytes), max_range_bytes, memory_bytes});
     const std::size_t request_count =
-        std::clamp<std::size_t>(memory_bytes / (request_bytes + connection_bytes), 1,
+        std::clamp<std::size_t>((memory_bytes + connection_bytes) / (request_bytes + connection_bytes), 1,
                                 std::min(kMaxObjectRequestCount, ranges.size() + byte_count / request_bytes));
-    // A single connection may have to come out of the process's allowance.
-    if (request_count > 1) connection_memory_ = context.storage.arena->withhold(request_count * connection_bytes, stop);
+    if (request_count > 1)
+      connection_memory_ = context.storage.arena->withhold((request_count - 1) * connection_bytes, stop);
     reader_.emplace(*client_, std::move(ranges),
                     std::make_shared<BufferPool>(context.storage.arena, request_bytes, request_count, stop));
   }
 
   std::size_t read(MutableBytes destination, const std::stop_token& stop) override {
-    return reader_->read(destination, stop);
+    try {
+      return reader_->read(destination, stop);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kFailed) throw;
+      // The store has refused the request, or the object has changed.
+      throw TaskError(pb::TaskFailure::permanent, error.what());
+    }
   }
 
  private:

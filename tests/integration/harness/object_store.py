@@ -4,6 +4,7 @@ import gzip
 import http.client
 import json
 import socket
+import ssl
 import subprocess
 import threading
 import time
@@ -108,6 +109,17 @@ def make_s3_options(endpoint, directory, root=ROOT):
     """Returns the options of `cluster start`."""
     credentials_file = Credentials().write_file(directory / "s3-credentials")
     return {"s3_endpoint": endpoint, "s3_credentials_file": credentials_file, "s3_root": root}
+
+
+def create_certificate(directory, name):
+    """Returns a TLS context with a self-signed certificate for `name`, and the certificate's path."""
+    key, certificate = directory / "server.key", directory / "server.pem"
+    command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
+    command += ["-subj", "/CN=store", "-addext", f"subjectAltName={name}", "-keyout", key, "-out", certificate]
+    subprocess.run(command, check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+    return context, certificate
 
 
 def reserve_ports(count):

@@ -1,12 +1,9 @@
 """Workers reach only their endpoint and roots, and reveal no credentials."""
 
-import ssl
-import subprocess
-
 import pytest
 
 from harness.clients import NamedClient
-from harness.object_store import ROOT, Bucket, RequestGate, make_s3_options
+from harness.object_store import ROOT, Bucket, RequestGate, create_certificate, make_s3_options
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED, run_pipesort
 from harness.records import make_records
 from s3_mock import Credentials, MockStore, Response
@@ -58,17 +55,6 @@ def test_redirects_and_the_environment_are_ignored(start_s3_cluster, store, monk
         store.intercept = lambda request: Response(307, headers={"Location": other_server.endpoint + request.path})
         assert "redirects" in cluster.run("export", "data", f"{ROOT}/moved", expected_exit_code=EXIT_FAILED).stderr
         assert other_server.history == []
-
-
-def create_certificate(directory, name):
-    """Returns a TLS context with a self-signed certificate for `name`, and the certificate's path."""
-    key, certificate = directory / "server.key", directory / "server.pem"
-    command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
-    command += ["-subj", "/CN=store", "-addext", f"subjectAltName={name}", "-keyout", key, "-out", certificate]
-    subprocess.run(command, check=True, capture_output=True)
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(certificate, key)
-    return context, certificate
 
 
 @pytest.mark.parametrize(

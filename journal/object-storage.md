@@ -1,0 +1,50 @@
+# Imports from and exports to object storage
+
+## Problem
+
+A feed in a bucket had to pass through one client, which takes 8.9 hours for 40 TB, and a result could reach a bucket only through a
+mount that either failed or lost data. The exports to directories rest on `rename`, which an object store lacks.
+
+## The client
+
+| Question | Option | Result |
+| --- | --- | --- |
+| Which library? | AWS's SDK or aws-c-s3 | Not in Debian 12. Their default chains also read the environment and instance metadata, which the workers must not |
+| | libcurl with its own signer | Debian's 7.88 signs queries and keys such as `dt=1/` wrongly |
+| | libcurl, and 60 lines of signer on OpenSSL | Chosen. SeaweedFS and a separate implementation in the mock accept its signatures |
+| How is it linked? | As a shared library | Built first. It brought 25 more libraries, and `pipesort --version` went from 19.6 to 23.6 MB and from 19 to 23 ms of CPU, under load. A worker's allowance for the whole process is 29 MiB |
+| | `dlopen` at the first request | Chosen. Only a worker with `s3_endpoint` sets 12 MiB aside. The packages have to name the library themselves |
+| Which checksum protects a part? | CRC-32C | Cheapest, but SeaweedFS accepts a wrong one |
+| | `Content-MD5` | Chosen. It is signed, and needs no newer feature. It costs a core for about 600 MB/s, spread over the streams |
+| Concurrency | One thread for each request, with blocking transfers | Chosen over `curl_multi`, since a worker needs at most a few dozen |
+
+## An export without rename
+
+Three rules replace the container and the link of [export generations](export-generations.md):
+
+- **Each object's name has the generation's ID.** So a cleanup deletes by identity, whenever it runs.
+- **Everything is a multipart upload, also `_SUCCESS`.** An aborted upload cannot be completed, so the abort fences a stale task. The ID
+  of the marker's upload is committed with the generation, before any part is written. The tests replay held requests after a
+  cancellation and after a failover, and each gets `NoSuchUpload`.
+- **`_SUCCESS` is the commit.** A cleanup aborts the marker's upload, then reads the marker, and keeps the generation that it names.
+
+| Rejected option | Why |
+| --- | --- |
+| A plain conditional `PUT` of `_SUCCESS` | A paused worker could write it after the cleanup has deleted the objects |
+| A cleanup that deletes `_SUCCESS`, as a rollback | That is a deletion by name. A late cleanup could hit the marker of the next attempt |
+| `_INCOMPLETE` in the store, instead of the catalog's record | Nobody would clean up after a cancellation |
+| Keeping finished exports in the catalog | Lifecycle rules delete them without notice, so the records would only pile up |
+| For `--replace`, completing the new objects beside the old | A consumer that sees `_SUCCESS` and reads `part-*` would get both. The price of the other order is that a failure between the deletion and the new marker loses the old export |
+| Sending the parts' ETags to the coordinator | 100 TB would need 200 MB of them. It gets a fingerprint for each object, and the completing worker compares the store's list of parts with that |
+
+Uploaded parts do not depend on their worker, so a lost worker costs only its own share, unlike in a directory. A new leader does start
+again, because the uploads are not in the catalog.
+
+The existing garbage collector sends each cleanup to all workers. 400 workers would each abort all uploads, so each takes a random batch
+and then lists again. That has not been measured at such a size.
+
+## Imports
+
+Objects go through the path of converted files, also plain ones, so there is one set of checks. One worker lists. An object has one
+holder, which is only a preference: all workers as holders would be 80 million entries for the largest listing. A batch is read as the
+concatenation of its ranges, so requests run ahead across small objects.
