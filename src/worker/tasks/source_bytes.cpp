@@ -1,6 +1,7 @@
 #include "worker/tasks/source_bytes.h"
 
 #include "util/random_id.h"
+#include "worker/tasks/object_source.h"
 
 namespace pipesort::worker {
 namespace {
@@ -35,6 +36,13 @@ class ImportedByteSource final : public record::ByteSource {
 
 std::unique_ptr<record::ByteSource> open_source_bytes(TaskRun& run, const std::vector<SourceByteRange>& ranges,
                                                       std::size_t memory_bytes, const std::stop_token& stop) {
+  if (!ranges.empty() && ranges.front().holders->Get(0).imported().has_etag()) {
+    std::vector<net::ObjectRange> objects;
+    objects.reserve(ranges.size());
+    for (const SourceByteRange& range : ranges)
+      objects.push_back(make_object_range(range.holders->Get(0).imported(), range.begin, range.end));
+    return open_object_source(run.get_context(), std::move(objects), memory_bytes, stop);
+  }
   pb::Partition files;
   for (const SourceByteRange& range : ranges) {
     pb::DataFile& file = *files.add_files();
