@@ -66,6 +66,7 @@ void Conversion::start(pb::Manifest manifest, std::vector<ImportSource> sources,
   // A sample that has failed only makes the estimate worse.
   tasks_.run(plan_conversion_samples(create_tasks(), sources_, header_.record_size(), disk_count),
              [this](const TaskOutcomes& samples) {
+               exclude_store_failures(samples);
                estimate_record_counts(samples, request_, sources_);
                if (request_.mode() != pb::ImportRequest::mirrored) return plan_batches();
                context_.set_phase("compare");
@@ -208,6 +209,7 @@ TaskSpecs Conversion::plan_tasks(const pb::ParityPlan* parity) {
 
 void Conversion::record_results(const TaskOutcomes& outcomes) {
   failure_ = describe_first_failure(outcomes);
+  exclude_store_failures(outcomes);
   std::set<std::size_t> joined_sources;
   for (const auto& [worker, outcome] : outcomes) {
     const pb::DatasetTaskResult& result = outcome.report.dataset_result();
@@ -233,6 +235,14 @@ void Conversion::record_results(const TaskOutcomes& outcomes) {
   pending_batches_.clear();
   join_batches(joined_sources);
   update_record_count();
+}
+
+void Conversion::exclude_store_failures(const TaskOutcomes& outcomes) {
+  store_failures_.record_outcomes(outcomes);
+  for (const std::string& worker : store_failures_.get_workers()) {
+    for (const std::uint32_t disk_index : context_.get_workers().at(worker).list_writable_disks({}))
+      failed_disks_.insert({worker, disk_index});
+  }
 }
 
 void Conversion::record_batch(const pb::ConvertedBatch& result) {
@@ -328,7 +338,9 @@ void Conversion::commit() {
   }
   header_ = manifest.header();
   // Any worker can write a segment again, so one that cannot protect its files is left out.
-  if (std::ranges::all_of(sources_, [](const ImportSource& source) { return source.holders.size() > 1; }))
+  if (std::ranges::all_of(sources_, [](const ImportSource& source) {
+        return source.holders.size() > 1 || source.holders.front().imported().has_etag();
+      }))
     pre_commit_.enable_eviction(isolated_workers_, isolated_workers_);
   pre_commit_.start(std::move(manifest), [this](PreCommitResult result) {
     if (result.lost_file_ids.empty()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/jobs/conversion_tasks.h"
+#include "coordinator/jobs/store_failures.h"
 #include "coordinator/protection/pre_commit.h"
 
 namespace pipesort::coordinator {
@@ -43,6 +44,8 @@ class Conversion {
   // `parity` may be null.
   TaskSpecs plan_tasks(const pb::ParityPlan* parity);
   void record_results(const TaskOutcomes& outcomes);
+  // A worker that cannot reach the object store gets no further batch.
+  void exclude_store_failures(const TaskOutcomes& outcomes);
   void record_batch(const pb::ConvertedBatch& result);
   // Replaces the batches of the parts of each of these sources by one.
   void join_batches(const std::set<std::size_t>& source_indexes);
@@ -57,6 +60,7 @@ class Conversion {
   ParityEncoding encoding_;
   PreCommit pre_commit_;
   RetryBudget retries_;
+  StoreFailures store_failures_;
   pb::DatasetHeader header_;
   google::protobuf::RepeatedPtrField<pb::SourceFiles> source_files_;
   std::vector<ImportSource> sources_;

@@ -9,6 +9,7 @@
 #include "coordinator/jobs/imported_exports.h"
 #include "coordinator/jobs/ingest.h"
 #include "coordinator/jobs/mirror_comparison.h"
+#include "coordinator/jobs/object_import.h"
 #include "coordinator/protection/encoding_tasks.h"
 #include "coordinator/protection/pre_commit.h"
 #include "coordinator/tasks/worker_selection.h"
@@ -36,7 +37,7 @@ class ImportJob final : public Job {
     if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
     if (request_.has_schema()) record::validate_schema(request_.schema(), request_.record_size());
     record::validate_record_size(request_.record_size());
-    for (const std::string& glob : list_globs(request_)) validate_worker_path("glob", glob);
+    prepare_import_patterns(request_);
     if (!pb::ImportRequest::Mode_IsValid(request_.mode())) {
       throw InvalidInputError("import has unknown mode={}", static_cast<int>(request_.mode()));
     }
@@ -82,6 +83,8 @@ class ImportJob final : public Job {
 
   void run_listing(TaskSpecs specs, TaskGroup::Callback on_done) {
     for (auto& [worker, spec] : specs) *spec.mutable_list()->mutable_path_prefixes() = context_.get_path_prefixes();
+    if (is_object_import(request_))
+      return run_object_listing(tasks_, store_failures_, std::move(specs), std::move(on_done));
     tasks_.run(std::move(specs), std::move(on_done));
   }
 
@@ -179,7 +182,8 @@ class ImportJob final : public Job {
         storage::merge_skipped_paths(skipped_, result.skipped(), worker + ":");
       }
     }
-    sources_ = resolve_import_sources(request_.mode(), listings, context_.get_workers());
+    sources_ = is_object_import(request_) ? resolve_object_sources(listings.begin()->second, context_.get_workers())
+                                          : resolve_import_sources(request_.mode(), listings, context_.get_workers());
     validate_sources(sources_, listings.size());
     check_file_counts();
     manifest_ = lay_out_import(request_, sources_, listings.size(), context_.get_workers(),
@@ -287,6 +291,7 @@ class ImportJob final : public Job {
   Ingest ingest_;
   Conversion conversion_;
   RetryBudget retries_;
+  StoreFailures store_failures_;
   // Those at the start and at the end of the latest listing.
   std::set<std::uint64_t> changing_export_ids_;
   // Set while the job waits for the cleanup of that export.

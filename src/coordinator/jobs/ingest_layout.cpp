@@ -355,7 +355,10 @@ pb::DataFile describe_source_range(const SourceRange& range, const std::string& 
   pb::DataFile file;
   file.set_record_count(range.record_count);
   for (const pb::Replica* holder : range.list_holders(reader)) {
-    if (!workers.contains(holder->worker()) || !workers.at(holder->worker()).is_live) continue;
+    // An object does not depend on its holder.
+    if (!holder->imported().has_etag() &&
+        (!workers.contains(holder->worker()) || !workers.at(holder->worker()).is_live))
+      continue;
     pb::ImportedFile& imported = *(*file.add_replicas() = *holder).mutable_imported();
     imported.set_offset(imported.offset() + range.first_record * record_size);
   }

@@ -7,6 +7,7 @@
 #include "util/concurrency/wait.h"
 #include "util/utf8.h"
 #include "worker/tasks/batch_reader.h"
+#include "worker/tasks/object_source.h"
 #include "worker/tasks/segment_writer.h"
 
 namespace pipesort::worker {
@@ -54,7 +55,8 @@ struct ConversionShape {
   std::size_t get_heap_bytes(std::size_t thread_count) const {
     // A compressor keeps a unit and a frame.
     const std::size_t file_bytes = task.compresses() ? unit_bytes + std::max(layout.record_size, 128 * kKiB) : 0;
-    return record::get_record_source_memory(layout, encoding, thread_count) + file_count * file_bytes;
+    return record::get_record_source_memory(layout, encoding, thread_count) + file_count * file_bytes +
+           connection_bytes;
   }
 
   const pb::ConvertTask& task;
@@ -64,10 +66,14 @@ struct ConversionShape {
   record::FileEncoding encoding;
   // Of the widest segment.
   std::size_t file_count = 1;
+  // Of a connection to the object store.
+  std::size_t connection_bytes = 0;
 };
 
 ConversionBudget plan_conversion_budget(const TaskRun& run) {
-  const ConversionShape shape(run.get_spec());
+  ConversionShape shape(run.get_spec());
+  if (run.get_context().s3 && shape.task.batches(0).pieces(0).holders(0).imported().has_etag())
+    shape.connection_bytes = net::get_connection_heap_bytes(*run.get_context().s3);
   const std::size_t task_bytes = run.get_stream_memory_bytes(1, SIZE_MAX);
   const std::size_t min_pool_bytes = std::max(kMinConversionStageBytes, 2 * round_up(shape.unit_bytes, kIoAlignment));
   const std::size_t min_stream_bytes = shape.get_heap_bytes(1) + kMinConversionStageBytes + min_pool_bytes;
@@ -176,6 +182,7 @@ class ConversionStream {
       task_.is_sample() ? sample_records(*reader, result) : write_records(batch, *reader, result);
     } catch (const Error& error) {
       throw_if_cancelled(stop_);
+      if (is_object_source_failure(error)) throw;
       const bool is_invalid = dynamic_cast<const record::InvalidRecordError*>(&error) != nullptr;
       result.set_needs_whole_file(is_invalid && reader && reader->is_in_partial_file());
       const bool is_permanent = error.get_code() == ErrorCode::kInvalidInput || error.get_code() == ErrorCode::kRefused;

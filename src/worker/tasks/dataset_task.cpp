@@ -1,6 +1,8 @@
 #include "worker/tasks/dataset_task.h"
 
+#include "net/s3/s3_session.h"
 #include "worker/tasks/convert_task.h"
+#include "worker/tasks/object_listing.h"
 #include "worker/tasks/task_run.h"
 
 namespace pipesort::worker {
@@ -13,6 +15,12 @@ class DatasetTask final : public Task {
   void run(const std::stop_token& stop) override {
     try {
       dispatch(stop);
+    } catch (const net::StoreUnavailableError&) {
+      pb::DatasetTaskResult result;
+      result.set_is_store_unavailable(true);
+      run_.add_result(result);
+      has_ended_ = true;
+      throw;
     } catch (...) {
       has_ended_ = true;
       throw;
@@ -46,7 +54,8 @@ class DatasetTask final : public Task {
       case pb::DatasetTaskSpec::kScrubParity:
         return run_parity_scrub_task(run_, stop);
       case pb::DatasetTaskSpec::kList:
-        return run_list_task(run_, stop);
+        return is_object_list_task(run_.get_spec().list()) ? run_object_list_task(run_, stop)
+                                                           : run_list_task(run_, stop);
       case pb::DatasetTaskSpec::kScan:
         return run_scan_task(run_, stop);
       case pb::DatasetTaskSpec::kExport:
