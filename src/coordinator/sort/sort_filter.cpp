@@ -15,9 +15,6 @@ namespace {
 // For the batches of a worker's threads.
 constexpr std::size_t kFilterBufferBytes = 512 * kKiB;
 constexpr std::size_t kBufferedFilterRecordCount = 8;
-// For the hash set of omitted keys, and the lines while it is built.
-constexpr std::size_t kBytesPerOmittedKey = 160;
-constexpr std::size_t kOmittedKeyCopyCount = 4;
 constexpr std::size_t kArenaBytesPerCombinerByte = 10;
 constexpr std::size_t kInputBytesPerCombinerByte = 4;
 constexpr std::size_t kMinCombinerBytes = 64 * kKiB;
@@ -33,14 +30,6 @@ std::size_t choose_combiner_bytes(const plan::SortShape& shape, const WorkerMap&
       bytes = std::min(bytes, plan::get_arena_bytes(worker.hardware.memory_bytes()) / kArenaBytesPerCombinerByte);
   }
   return std::clamp(bytes, kMinCombinerBytes, kMaxCombinerBytes);
-}
-
-std::size_t estimate_omitted_key_bytes(const pb::SortFilter& filter) {
-  const std::string& file = filter.options().omitted_keys();
-  std::size_t line_bytes = kBytesPerOmittedKey;
-  for (const pb::KeyField& field : filter.key()) line_bytes += kOmittedKeyCopyCount * field.length();
-  return kOmittedKeyCopyCount * file.size() +
-         line_bytes * std::max(std::ranges::count(file, '\n'), std::ranges::count(file, '\r'));
 }
 
 double count_summarized_records(const pb::SampleSummary& summary) {
@@ -92,7 +81,7 @@ void apply_sort_filter(const pb::SortRequest& request, const WorkerMap& workers,
     filter->set_combiner_bytes(choose_combiner_bytes(shape, workers));
   }
   shape.filter_bytes = kFilterBufferBytes + kBufferedFilterRecordCount * (shape.input_record_size + shape.record_size) +
-                       estimate_omitted_key_bytes(definition) + filter->combiner_bytes();
+                       record::estimate_omitted_key_bytes(definition) + filter->combiner_bytes();
   filter->set_heap_bytes(shape.filter_bytes);
   filter->set_output_record_size(shape.record_size);
   parameters.filter = filter;

@@ -71,6 +71,7 @@ void add_round_results(const RoundMembers& members, const SortParameters& parame
     if (result) results.push_back(&*result);
   }
   std::vector<const pb::PresortedScan*> presorted_scans;
+  presorted_scans.reserve(results.size());
   for (const pb::RoundResult* result : results) presorted_scans.push_back(&result->presorted_scan());
   // The members of a direct round have not tallied these records again.
   const pb::RoundResult earlier_scan = make_scan_result(progress.presorted_scan());

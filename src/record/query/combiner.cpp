@@ -25,10 +25,15 @@ std::size_t Combiner::count_entry_limbs(const Aggregation& aggregation) {
   return aggregation.get_limb_count() + divide_rounding_up(kOrdinalSize + aggregation.get_key_length(), sizeof(Limb));
 }
 
-// Each key has up to four slots.
+// While the slots double, the old ones take half as much again.
 std::size_t Combiner::get_capacity(const Aggregation& aggregation, std::size_t memory_bytes) {
-  return std::clamp<std::size_t>(memory_bytes / (count_entry_limbs(aggregation) * sizeof(Limb) + 4 * sizeof(Slot)), 1,
-                                 kMaxCombinerCapacity);
+  const std::size_t entry_bytes = count_entry_limbs(aggregation) * sizeof(Limb);
+  std::size_t capacity = 1;
+  for (std::size_t max_count = 1; max_count <= kMaxCombinerCapacity; max_count *= 2) {
+    const std::size_t free_bytes = subtract_saturating(memory_bytes, 3 * max_count * sizeof(Slot));
+    capacity = std::max(capacity, std::min(max_count, free_bytes / entry_bytes));
+  }
+  return capacity;
 }
 
 // A large table exceeds the CPU's caches, so the slots and then the entries of the whole batch are prefetched.

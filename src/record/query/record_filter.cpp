@@ -16,6 +16,9 @@ namespace pipesort::record {
 namespace {
 
 constexpr std::size_t kFilterBatchBytes = 32 * kKiB;
+// For the hash set of omitted keys, and the lines while it is built.
+constexpr std::size_t kBytesPerOmittedKey = 160;
+constexpr std::size_t kOmittedKeyCopyCount = 4;
 
 void list_ordinals(std::span<const bool> is_kept, bool expected, std::uint64_t first_ordinal,
                    std::vector<std::uint64_t>& ordinals) {
@@ -185,6 +188,14 @@ void RecordFilter::copy_parts(Bytes records, std::uint64_t first_ordinal, std::s
 std::size_t RecordFilter::get_memory_bytes(std::size_t thread_count) const {
   const std::size_t record_bytes = 2 * (input_record_size_ + output_schema_.record_size()) + 3 * sizeof(std::uint64_t);
   return thread_count * batch_record_count_ * record_bytes + (omitted_keys_ ? omitted_keys_->get_memory_bytes() : 0);
+}
+
+std::size_t estimate_omitted_key_bytes(const pb::SortFilter& filter) {
+  const std::string& file = filter.options().omitted_keys();
+  std::size_t line_bytes = kBytesPerOmittedKey;
+  for (const pb::KeyField& field : filter.key()) line_bytes += kOmittedKeyCopyCount * field.length();
+  return kOmittedKeyCopyCount * file.size() +
+         line_bytes * std::max(std::ranges::count(file, '\n'), std::ranges::count(file, '\r'));
 }
 
 void validate_job_filter(const pb::RecordFilter& message) {

@@ -111,6 +111,9 @@ class RecordFilter {
 // The omitted keys of a job travel to every worker.
 inline constexpr std::size_t kMaxJobOmittedKeysBytes = 4 * kMiB;
 
+// Returns the most heap that a set of the omitted keys takes, without parsing them.
+std::size_t estimate_omitted_key_bytes(const pb::SortFilter& filter);
+
 // These two throw InvalidInputError.
 void validate_job_filter(const pb::RecordFilter& message);
 void validate_unique_mode(const pb::RecordFilter& message, pb::UniqueMode unique);

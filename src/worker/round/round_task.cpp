@@ -122,8 +122,9 @@ class RoundTask final : public Task {
       rebuild_server_.emplace(round_);
     }
     round_.fetcher.emplace(round_.context.storage, round_.input, round_.rebuilder ? &*round_.rebuilder : nullptr);
-    if (round_.spec.has_filter()) round_.filter.emplace(round_.spec.filter().definition());
     pipeline_.emplace(round_, stop);
+    // The pipeline has withheld its memory.
+    if (round_.spec.has_filter()) round_.filter.emplace(round_.spec.filter().definition());
     has_pipeline_ = true;
     ThreadGroup threads(stop);
     threads.spawn("scan", [&](const std::stop_token& thread_stop) { pipeline_->sender->run(thread_stop); });

@@ -4,6 +4,7 @@
 #include "record/content_hash.h"
 #include "record/key_values.h"
 #include "record/order_checker.h"
+#include "record/query/record_filter.h"
 #include "record/query/reference_filter.h"
 #include "record/tally.h"
 #include "util/fingerprint.h"
@@ -167,9 +168,12 @@ pb::SectionResult scan_section(TaskRun& run, const pb::Section& section, const r
 
 void run_scan_task(TaskRun& run, const std::stop_token& stop) {
   const pb::ScanTask& scan = run.get_spec().scan();
+  const pb::SortFilter& definition = scan.has_applied_filter() ? scan.applied_filter() : scan.producing_filter();
+  // At most half of what the readers leave.
+  const std::size_t heap_bytes = run.get_stream_memory_bytes(2, record::estimate_omitted_key_bytes(definition));
+  const Buffer heap_allowance = heap_bytes > 0 ? run.get_context().storage.arena->withhold(heap_bytes, stop) : Buffer();
   std::optional<record::ReferenceFilter> filter;
-  if (scan.has_applied_filter() || scan.has_producing_filter())
-    filter.emplace(scan.has_applied_filter() ? scan.applied_filter() : scan.producing_filter());
+  if (definition.has_options()) filter.emplace(definition);
   DiskQueues<const pb::Section*> queues;
   for (const pb::Section& section : scan.sections()) {
     const pb::Partition& content = section.content();

@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from harness.attempts import MissedTriggerError
 from harness.payments import Payments
 from harness.program import EXIT_INVALID_INPUT
 from harness.records import assert_same_records
@@ -14,7 +15,8 @@ WORKER_COUNT = 5
 SLOW_BANDWIDTH = "0.5MB/s"
 WAIT_TIMEOUT_SECONDS = 120
 QUERIES = ["selection", "erasure", "unique", "totals"]
-EXCHANGES = ["direct", "deferred", "grouped"]
+# The last is the deferred exchange of an input that is sorted already.
+EXCHANGES = ["direct", "deferred", "grouped", "presorted"]
 
 
 @pytest.fixture(scope="module")
@@ -39,9 +41,11 @@ def prepare_query(query, payments, directory):
     return ["--where", "day <> 7", "--sum", "amount", "--count"], payments.select_totals("day <> 7"), 34
 
 
-def start_slow_sort(start_cluster, payments, put_options, sort_options, bandwidth=SLOW_BANDWIDTH):
+def start_slow_sort(start_cluster, payments, put_options, sort_options, bandwidth=SLOW_BANDWIDTH, is_sorted=False):
     cluster = start_cluster(nodes=WORKER_COUNT, disks=2, memory="64MiB", failure_timeout="3s")
     payments.put(cluster, "input", *put_options)
+    if is_sorted:
+        cluster.run("sort", "input", "input", "--replace", "--key", "merchant", *put_options)
     cluster.throttle_workers(bandwidth)
     cluster.run("sort", "input", "output", "--key", "merchant", "--job-id", JOB_ID, "--detach", *sort_options)
     return cluster
@@ -62,12 +66,13 @@ def test_result_survives_a_fault(start_cluster, payments, tmp_path, query, excha
     generator = Random(f"{query} {exchange}")
     options, expected, record_size = prepare_query(query, payments, tmp_path)
     put_options = [generator.choice(["--parity", "--replicas=2"]), generator.choice(["--compress", "--no-compress"])]
-    options += ["--exchange", exchange]
+    is_sorted = exchange == "presorted"
+    options += ["--exchange", "deferred" if is_sorted else exchange]
     if case_index % 2 == 0:
-        cluster = start_slow_sort(start_cluster, payments, put_options, options)
+        cluster = start_slow_sort(start_cluster, payments, put_options, options, is_sorted=is_sorted)
         wait_for_records(cluster, "scanned_record_count", RECORD_COUNT // 5)
     else:
-        cluster = start_slow_sort(start_cluster, payments, put_options, options, bandwidth="2MB/s")
+        cluster = start_slow_sort(start_cluster, payments, put_options, options, bandwidth="2MB/s", is_sorted=is_sorted)
         wait_for_records(cluster, "scanned_record_count", RECORD_COUNT // 2)
         cluster.throttle_workers(SLOW_BANDWIDTH)
         wait_for_records(cluster, "output_record_count", 0)
@@ -79,8 +84,9 @@ def test_result_survives_a_fault(start_cluster, payments, tmp_path, query, excha
 
     assert_same_records(cluster.get_bytes("output"), expected, record_size)
     assert (status["input_record_count"], status["record_count"]) == (RECORD_COUNT, len(expected) // record_size)
-    assert case_index % 2 == 1 or status["recovery_round_count"] > 0
     cluster.run("verify", "output", "--input", "input")
+    if case_index % 2 == 0 and status["recovery_round_count"] == 0:
+        raise MissedTriggerError("the scan was complete before the fault")
 
 
 def test_key_with_another_spelling_is_refused_after_its_sender_is_lost(start_cluster, tmp_path):
