@@ -105,7 +105,7 @@ void RoundController::estimate_sorted_records() {
   const plan::SortShape& shape = parameters_.shape;
   const std::uint64_t count = estimate_sorted_record_count(shape, range_selector_.get_summaries());
   progress_.mutable_filter()->set_sorted_record_count(count);
-  context_.add_event("filter_sampled", fmt::format("at most about record_count={} of {} have to be sorted", count,
+  context_.add_event("filter_sampled", fmt::format("up to record_count={} of {} are expected to be sorted", count,
                                                    shape.input_record_count));
   const bool is_far_less =
       static_cast<double>(count) < kMaxReplannedKeptFraction * static_cast<double>(shape.record_count);
