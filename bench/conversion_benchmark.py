@@ -91,15 +91,14 @@ def write_feeds(cluster: LocalCluster, feed: Feed, arguments: argparse.Namespace
 
 
 def compute_bounds(file_disks: list[Path], feed: Feed, stored_bytes: float, profile: Profile, nodes: int) -> Document:
-    """The disks share the writes of the records and of the least possible parity so that all are equally busy."""
+    """Each disk reads its own files, and writes an equal share of the copy and of the least possible parity."""
     written_bytes = stored_bytes * (1 + 2 / (min(nodes, MAX_RING_SIZE) - 2))
     file_seconds = feed.get_size() / profile.disk_rate + SEEK_SECONDS
-    all_seconds = len(file_disks) * file_seconds + written_bytes / profile.disk_rate
     busiest_disk_count = max(file_disks.count(disk) for disk in set(file_disks))
     workers = [disk.parent for disk in file_disks]
     busiest_worker_count = max(workers.count(worker) for worker in set(workers))
     return {
-        "disk": max(all_seconds / (nodes * profile.disk_count), busiest_disk_count * file_seconds),
+        "disk": busiest_disk_count * file_seconds + written_bytes / (nodes * profile.disk_count) / profile.disk_rate,
         "link": max(written_bytes / nodes, (busiest_worker_count - len(workers) / nodes) * feed.get_size())
         / profile.link_rate,
     }
@@ -129,7 +128,7 @@ def run_benchmark(cluster: LocalCluster, profile: Profile, arguments: argparse.N
         "phases": {name: round(seconds, 1) for name, seconds in status["phases"].items()},
         "peak_rss_over_memory": round(read_peak_rss_bytes(cluster) / profile.memory_bytes, 2),
         "counters": status["counters"],
-        **measure_layout(cluster, stored_bytes),
+        **({} if arguments.compress else measure_layout(cluster, stored_bytes)),
     }
     if profile.disk_rate:
         bounds = compute_bounds(file_disks, feed, stored_bytes, profile, arguments.nodes)

@@ -10,7 +10,7 @@ export seconds=${1:-5} output=build/fuzz
 parser_sources=(
   src/util/{json,json_reader,name,natural_order,units}.cpp
   src/record/{foreign_formats,input_validation,key_encoding,key_values,partial_record,text_lines}.cpp
-  src/record/{frames,query,schema}/*.cpp
+  src/record/{formats,frames,query,schema}/*.cpp
   src/net/security/tls_record.cpp
   src/net/transport/{address,byte_stream,frame,frame_reader,handshake}.cpp
   src/storage/files/{block_checksums,manifest_layout}.cpp

@@ -9,6 +9,7 @@
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "record/tally.h"
+#include "util/slowness.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -28,6 +29,21 @@ std::size_t count_placement_disks(const ReplicaPlacement& placement) {
   std::size_t count = 0;
   for (const PlacementNode& node : placement.get_nodes()) count += node.disk_indexes.size();
   return count;
+}
+
+// The rates of disks that have been idle are inexact, and a disk without records would slow down each later sort.
+DiskIdSet select_very_slow_disks(const WorkerMap& workers) {
+  constexpr double kMinSlowdown = 3;
+  std::vector<double> rates;
+  for (const auto& [name, worker] : workers) {
+    for (const pb::DiskStatus& disk : worker.disks) rates.push_back(disk.current_bytes_per_second());
+  }
+  const double max_rate = find_typical_rate(std::move(rates)) / kMinSlowdown;
+  DiskIdSet disks = select_slow_disks(workers);
+  std::erase_if(disks, [&](const DiskId& disk) {
+    return workers.at(disk.first).disks[disk.second].current_bytes_per_second() > max_rate;
+  });
+  return disks;
 }
 
 // Segments have the same size.
@@ -144,7 +160,7 @@ bool Conversion::place_within_space() {
   const WorkerMap& workers = context_.get_workers();
   if (make_placement(workers, {}, failed_disks_).get_nodes().empty()) failed_disks_.clear();
   // A stream writes to all disks of a segment in turn, so a slow one would set its pace.
-  DiskIdSet avoided_disks = select_slow_disks(workers);
+  DiskIdSet avoided_disks = select_very_slow_disks(workers);
   avoided_disks.insert(failed_disks_.begin(), failed_disks_.end());
   const auto plan_space = [&](double margin, const ReplicaPlacement& placement) {
     const double spread_fraction = place_batches(margin, exclude_disks(placement, avoided_disks));
@@ -174,7 +190,15 @@ double Conversion::place_batches(double margin, const ReplicaPlacement& placemen
   // The order must not depend on an earlier call.
   std::ranges::sort(pending_batches_);
   const std::uint64_t segment_record_count = choose_batch_record_count(header_, placement);
-  for (ConversionBatch* batch : pending_batches_) cut_conversion_segments(*batch, segment_record_count, margin);
+  // A batch above twice any worker's share is spread, so each of its segments has many files, which should not be
+  // small.
+  std::size_t min_spread_factor = 2 * kSpreadFileCount;
+  for (const PlacementNode& node : placement.get_nodes())
+    min_spread_factor = std::max(min_spread_factor, 2 * kBatchesPerDisk * node.disk_indexes.size());
+  for (ConversionBatch* batch : pending_batches_) {
+    const bool is_spread = batch->record_count > min_spread_factor * segment_record_count;
+    cut_conversion_segments(*batch, segment_record_count * (is_spread ? kSpreadFileCount : 1), margin);
+  }
   return place_conversion_batches(pending_batches_, sources_, placement);
 }
 

@@ -17,8 +17,6 @@ constexpr std::uint64_t kMinConversionPieceBytes = kMiB;
 constexpr double kMaxReaderLoadFactor = 1.02;
 // It writes so much more before segments go to the disks of others.
 constexpr double kMaxWriterLoadFactor = 1.25;
-// The disks of several workers that one stream keeps busy.
-constexpr std::size_t kSpreadFileCount = 16;
 
 std::vector<ConversionPiece> cut_source(const ImportSource& source, std::size_t index, const pb::ImportRequest& request,
                                         std::uint64_t batch_record_count) {

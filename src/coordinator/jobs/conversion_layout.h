@@ -10,6 +10,9 @@
 // Plans how `import --parity` divides files whose record counts are only estimates. See journal/converted-imports.md.
 namespace pipesort::coordinator {
 
+// The files of a segment that is spread over the disks of several workers. One stream keeps about so many busy.
+inline constexpr std::size_t kSpreadFileCount = 16;
+
 // A user's file, or a part of it.
 struct ConversionPiece {
   std::size_t source_index = 0;

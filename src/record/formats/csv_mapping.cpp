@@ -115,7 +115,7 @@ class SchemaColumns {
 std::shared_ptr<const CsvMapping> create_csv_mapping(const pb::Schema& schema) {
   const auto columns = std::make_shared<const SchemaColumns>(schema);
   const auto create_encoder = [columns](const CsvHeader& header) -> CsvRowEncoder {
-    return [columns, indexes = columns->match_header(header), separator = header.separator](
+    return [columns, indexes = columns->match_header(header), separator = header.dialect.separator](
                const CsvRow& row, bool is_ascii, std::byte* record) {
       columns->encode_row(indexes, separator, row, is_ascii, reinterpret_cast<char*>(record));
     };

@@ -35,14 +35,15 @@ struct StateRule {
 
   template <apply_mode, rewind_mode, template <typename...> class, template <typename...> class>
   static bool match(Input& input, CsvParser& parser) {
-    return Rule::try_match(input, parser.get_separator());
+    return Rule::try_match(input, parser.get_dialect());
   }
 };
 
 struct Separator : StateRule<Separator> {
-  static bool try_match(Input& input, char separator) {
-    if (input.empty() || input.peek_char() != separator) return false;
+  static bool try_match(Input& input, CsvDialect dialect) {
+    if (input.empty() || input.peek_char() != dialect.separator) return false;
     input.bump_in_this_line();
+    if (dialect.skips_blank && !input.empty() && input.peek_char() == ' ') input.bump_in_this_line();
     return true;
   }
 };
@@ -50,8 +51,8 @@ struct Separator : StateRule<Separator> {
 // Any number of characters other than line breaks and the separator, or with `kIsQuoted` the double quote.
 template <bool kIsQuoted>
 struct Characters : StateRule<Characters<kIsQuoted>> {
-  static bool try_match(Input& input, char separator) {
-    input.bump_in_this_line(find_delimiter(input.current(), input.end(), kIsQuoted ? '"' : separator) -
+  static bool try_match(Input& input, CsvDialect dialect) {
+    input.bump_in_this_line(find_delimiter(input.current(), input.end(), kIsQuoted ? '"' : dialect.separator) -
                             input.current());
     return true;
   }
@@ -105,6 +106,26 @@ struct Action<TextAfterQuote> {
 };
 
 }  // namespace csv_grammar
+
+// Goes from one double quote to the next, from a `start` outside of quoted values. Returns zero if no row ends after
+// it.
+std::size_t find_last_row_end(std::string_view text, std::size_t start, CsvDialect dialect) {
+  const auto find_quote = [text](std::size_t offset) { return std::min(text.find('"', offset), text.size()); };
+  std::size_t rows_size = 0;
+  while (start < text.size()) {
+    const std::size_t quote = find_quote(start);
+    for (std::size_t end = quote; end > std::max(start, rows_size); --end) {
+      if (text[end - 1] == '\n' || text[end - 1] == '\r') rows_size = end;
+    }
+    start = quote + 1;
+    std::string_view row_start = text.substr(rows_size, quote - rows_size);
+    if (dialect.skips_blank && row_start.size() > 1 && row_start.ends_with(' ')) row_start.remove_suffix(1);
+    if (quote == text.size() || !(row_start.empty() || row_start.ends_with(dialect.separator))) continue;
+    while ((start = find_quote(start) + 1) < text.size() && text[start] == '"') ++start;
+  }
+  return rows_size;
+}
+
 }  // namespace
 
 [[gnu::flatten]] bool CsvParser::try_parse_row() {
@@ -136,28 +157,20 @@ void CsvParser::throw_too_many_cells() {
   throw CsvCellError(kMaxCsvColumnCount, "exceeds max_column_count={}", kMaxCsvColumnCount);
 }
 
-// Goes from one double quote to the next, which is much faster than parsing the cells.
-std::size_t find_complete_rows(std::string_view text, char separator) {
+std::size_t find_complete_rows(std::string_view text, CsvDialect dialect) {
+  constexpr std::size_t kTailSize = 8192;
   // LF may follow.
   if (text.ends_with('\r')) text.remove_suffix(1);
-  const auto find_quote = [&](std::size_t offset) {
-    // Quotes that are near each other do not pay for a call.
-    const char* const limit = text.data() + std::min(text.size(), offset + 32);
-    const char* const found = csv_grammar::find_delimiter(text.data() + offset, limit, '"');
-    return found < limit && *found == '"' ? found - text.data() : std::min(text.find('"', offset), text.size());
-  };
-  std::size_t rows_size = 0;
-  for (std::size_t start = 0; start < text.size();) {
-    // The text from `start` to `quote` lies outside of quoted values.
-    const std::size_t quote = find_quote(start);
-    for (std::size_t end = quote; end > std::max(start, rows_size); --end) {
-      if (text[end - 1] == '\n' || text[end - 1] == '\r') rows_size = end;
-    }
-    start = quote + 1;
-    if (quote == text.size() || (quote > rows_size && text[quote - 1] != separator)) continue;
-    while ((start = find_quote(start) + 1) < text.size() && text[start] == '"') ++start;
+  // A single quote after an ordinary character either closes a value or lies in an unquoted one. So the text before
+  // such a quote need not be read.
+  const std::string special_characters{'"', '\r', '\n', ' ', dialect.separator};
+  for (std::size_t quote = text.size() - std::min(text.size(), kTailSize);
+       (quote = text.find('"', quote + 1)) < text.size() - 1;) {
+    if (special_characters.find(text[quote - 1]) != std::string::npos || text[quote + 1] == '"') continue;
+    if (const std::size_t size = find_last_row_end(text, quote + 1, dialect); size > 0) return size;
+    break;
   }
-  return rows_size;
+  return find_last_row_end(text, 0, dialect);
 }
 
 }  // namespace pipesort::record

@@ -27,6 +27,14 @@ class CsvCellError : public InvalidInputError {
   std::size_t column_index_;
 };
 
+struct CsvDialect {
+  char separator = ',';
+  // A blank after a separator belongs to it.
+  bool skips_blank = false;
+
+  bool operator==(const CsvDialect&) const = default;
+};
+
 struct CsvRow {
   // Without their quotes.
   std::vector<std::string_view> cells;
@@ -40,7 +48,7 @@ struct CsvRow {
 class CsvParser {
  public:
   // `text` must outlive the parser.
-  CsvParser(std::string_view text, char separator) : rest_(text), separator_(separator) {}
+  CsvParser(std::string_view text, CsvDialect dialect) : rest_(text), dialect_(dialect) {}
 
   // Returns false at the end. Throws CsvCellError, after which get_row() has the line_index.
   bool try_parse_row();
@@ -52,7 +60,7 @@ class CsvParser {
   std::uint64_t get_line_count() const { return line_count_; }
 
   // The state of the grammar's rules and actions.
-  char get_separator() const { return separator_; }
+  CsvDialect get_dialect() const { return dialect_; }
   void add_cell(std::string_view value) {
     if (row_.cells.size() == kMaxCsvColumnCount) throw_too_many_cells();
     row_.cells.push_back(value);
@@ -65,7 +73,7 @@ class CsvParser {
   [[noreturn, gnu::noinline]] static void throw_too_many_cells();
 
   std::string_view rest_;
-  const char separator_;
+  const CsvDialect dialect_;
   std::uint64_t line_count_ = 0;
   CsvRow row_;
   bool has_doubled_quote_ = false;
@@ -74,6 +82,6 @@ class CsvParser {
 };
 
 // Returns the size of the rows at the start of `text` that are complete whatever follows it. `text` begins with a row.
-std::size_t find_complete_rows(std::string_view text, char separator);
+std::size_t find_complete_rows(std::string_view text, CsvDialect dialect);
 
 }  // namespace pipesort::record

@@ -39,7 +39,7 @@ class KeyColumnFinder {
 
   std::vector<std::size_t> match_header(const CsvHeader& header) {
     if (first_header_.names.empty()) first_header_ = header;
-    if (header.names != first_header_.names || header.separator != first_header_.separator)
+    if (header.names != first_header_.names || header.dialect != first_header_.dialect)
       throw InvalidInputError("differs from that of the first input; such files need --schema");
     std::vector<std::size_t> indexes;
     for (const std::optional<std::size_t>& index : find_csv_columns(header, names_)) {
@@ -82,8 +82,8 @@ bool is_numeric_column(const std::string& name, std::uint32_t kinds) {
 
 std::shared_ptr<const CsvMapping> create_summary_mapping(const std::shared_ptr<KeyColumnFinder>& finder) {
   const auto create_encoder = [finder](const CsvHeader& header) -> CsvRowEncoder {
-    return [indexes = finder->match_header(header), separator = header.separator](const CsvRow& row, bool /*is_ascii*/,
-                                                                                  std::byte* record) {
+    return [indexes = finder->match_header(header), separator = header.dialect.separator](
+               const CsvRow& row, bool /*is_ascii*/, std::byte* record) {
       std::string buffer;
       const auto add_summary = [&record](std::string_view text, std::uint32_t kinds) {
         const CellSummary summary{static_cast<std::uint32_t>(text.size()), kinds};
@@ -211,7 +211,7 @@ CsvRowFormat infer_csv_row_format(std::vector<InputSource> inputs, const KeyFiel
         kMaxRecordSize);
   }
   const auto create_encoder = [finder, fields = convert_key_fields(format.key), row_field](const CsvHeader& header) {
-    return create_row_encoder(finder->match_header(header), header.separator, fields, row_field);
+    return create_row_encoder(finder->match_header(header), header.dialect.separator, fields, row_field);
   };
   format.mapping = std::make_shared<CsvMapping>(CsvMapping{record_size, names, create_encoder});
   format.create_sink = [header = finder->get_first_header().text, row_field](ByteSink write_bytes) {

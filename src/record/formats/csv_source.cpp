@@ -9,6 +9,7 @@
 #include "record/input_validation.h"
 #include "record/schema/schema.h"
 #include "util/concurrency/wait.h"
+#include "util/numeric.h"
 #include "util/utf8.h"
 
 namespace pipesort::record {
@@ -34,13 +35,21 @@ std::string_view trim_blanks(std::string_view text) {
   return text.substr(0, text.find_last_not_of(' ') + 1);
 }
 
+bool has_blank_after_separators(const CsvRow& row, char separator) {
+  const std::string pattern{separator, ' '};
+  std::size_t count = 0;
+  for (std::size_t offset = 0; (offset = row.text.find(pattern, offset)) != std::string_view::npos; ++offset) ++count;
+  return count > 0 && count + 1 >= row.cells.size();
+}
+
 // Returns the first row of `text`, and the number of its lines. `text` is the whole file, or more than that row.
 std::pair<CsvHeader, std::uint64_t> parse_header(std::string_view text, std::span<const std::string> expected_names) {
   std::string_view rows = text.substr(text.starts_with(kUtf8ByteOrderMark) ? kUtf8ByteOrderMark.size() : 0);
   std::string_view separators = ",;\t|";
   std::uint64_t line_count = 0;
   // Excel's way to name the separator.
-  if (rows.size() > 5 && rows.starts_with("sep=") && rows[4] != '"' && (rows[5] == '\r' || rows[5] == '\n')) {
+  if (rows.size() > 5 && rows.starts_with("sep=") && rows[4] != '"' && rows[4] != ' ' && rows[4] != '\r' &&
+      rows[4] != '\n' && (rows[5] == '\r' || rows[5] == '\n')) {
     separators = rows.substr(4, 1);
     rows.remove_prefix(5);
   }
@@ -50,14 +59,16 @@ std::pair<CsvHeader, std::uint64_t> parse_header(std::string_view text, std::spa
   std::string failure;
   std::pair<std::size_t, std::size_t> best_score;
   for (const char separator : separators) {
-    CsvParser parser(rows, separator);
+    CsvParser parser(rows, {separator, /*skips_blank=*/true});
     try {
       if (!parser.try_parse_row()) throw InvalidInputError("is missing: the file is empty");
     } catch (const CsvCellError& error) {
       failure = fmt::format("has column {}, which {}", error.get_column_index() + 1, error.what());
       continue;
     }
-    CsvHeader header{separator, {}, std::string(text.data(), parser.get_rest().data())};
+    CsvHeader header{{separator, has_blank_after_separators(parser.get_row(), separator)},
+                     {},
+                     std::string(text.data(), parser.get_rest().data())};
     std::pair score{std::size_t{0}, parser.get_row().cells.size()};
     for (const std::string_view cell : parser.get_row().cells)
       score.first += names.count(normalize_field_name(header.names.emplace_back(trim_blanks(cell))));
@@ -121,7 +132,7 @@ class CsvSource final : public ByteSource {
     for (size = std::max(size, filled_size);; size = std::min(2 * size, max_size)) {
       const std::string_view text = fill_buffer(buffer, filled_size, size, stop);
       if (has_input_ended_ && text.size() <= kMaxChunkTextBytes) return text;
-      const std::size_t rows_size = find_complete_rows(text, header_.separator);
+      const std::size_t rows_size = find_complete_rows(text, header_.dialect);
       if (rows_size > 0) {
         pending_text_ = text.substr(rows_size);
         return text.substr(0, rows_size);
@@ -145,7 +156,7 @@ class CsvSource final : public ByteSource {
       std::string_view text;
       for (const std::size_t size : {64 * kKiB, get_max_csv_row_size(record_size_)}) {
         text = fill_buffer(buffer, text.size(), size, stop);
-        if (has_input_ended_ || find_complete_rows(text, ',') > size / 2) break;
+        if (has_input_ended_ || find_complete_rows(text, {}) > size / 2) break;
       }
       std::tie(header_, line_count_) = parse_header(text, options_.mapping->column_names);
       if (header_.text.size() == text.size() && !has_input_ended_) throw InvalidInputError("is too long");
@@ -159,6 +170,21 @@ class CsvSource final : public ByteSource {
                              error.what());
   }
 
+  // Returns false for a row of only blanks and separators that is no valid record. Spreadsheets write such rows.
+  bool try_encode_row(const CsvRow& row, bool is_ascii, std::byte* record) const try {
+    const std::size_t column_count = header_.names.size();
+    if (row.cells.size() != column_count) {
+      throw CsvCellError(std::min(row.cells.size(), column_count), "is {}: the row has {} values, and the header {}",
+                         row.cells.size() < column_count ? "missing" : "not in the header", row.cells.size(),
+                         column_count);
+    }
+    encode_row_(row, is_ascii, record);
+    return true;
+  } catch (const CsvCellError&) {
+    if (row.text.find_first_not_of(std::string{' ', header_.dialect.separator}) != std::string_view::npos) throw;
+    return false;
+  }
+
   // Converts rows until they end, or the records fill their buffer. Thread-safe.
   Chunk convert_rows(Chunk chunk) const {
     const std::size_t max_record_count = std::max<std::size_t>(1, kChunkRecordBytes / record_size_);
@@ -167,18 +193,12 @@ class CsvSource final : public ByteSource {
     const std::size_t capacity = std::min(max_record_count, chunk.rows.size() / column_count + 1) * record_size_;
     if (chunk.records.size() < capacity) chunk.records.resize(capacity);
     const bool is_ascii = is_ascii_text(chunk.rows);
-    CsvParser parser(chunk.rows, header_.separator);
+    CsvParser parser(chunk.rows, header_.dialect);
     const CsvRow& row = parser.get_row();
     std::size_t count = 0;
     try {
-      for (; count < max_record_count && parser.try_parse_row(); ++count) {
-        if (row.cells.size() != column_count) {
-          throw CsvCellError(
-              std::min(row.cells.size(), column_count), "is {}: the row has {} values, and the header {}",
-              row.cells.size() < column_count ? "missing" : "not in the header", row.cells.size(), column_count);
-        }
-        encode_row_(row, is_ascii, &chunk.records[count * record_size_]);
-      }
+      while (count < max_record_count && parser.try_parse_row())
+        count += try_encode_row(row, is_ascii, &chunk.records[count * record_size_]) ? 1 : 0;
     } catch (const CsvCellError& error) {
       chunk.error = error;
     }

@@ -12,7 +12,7 @@
 namespace pipesort::record {
 
 struct CsvHeader {
-  char separator = ',';
+  CsvDialect dialect;
   // Without outer blanks.
   std::vector<std::string> names;
   // The file up to its first row of values.

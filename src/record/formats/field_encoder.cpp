@@ -22,12 +22,23 @@ bool try_limit_digits(std::string_view& digits, std::size_t max_count) {
   return digits.size() <= max_count;
 }
 
-[[noreturn]] void throw_not_a_number(std::string_view value) {
-  if (value.find_first_of("eE") != std::string_view::npos &&
-      value.find_first_not_of("0123456789+-.eE") == std::string_view::npos) {
-    throw InvalidInputError("has an exponent, so a spreadsheet may have rounded it; expected all digits of the number");
+// Returns `value`, which is no plain decimal number, without its exponent. A spreadsheet shows a long number as in
+// 4.11111E+15, so the exponent must not stand for digits that are not written.
+std::string expand_exponent(std::string_view value) {
+  const std::string_view mantissa = value.substr(0, value.find_first_of("eE"));
+  std::string_view digits = value.substr(std::min(mantissa.size() + 1, value.size()));
+  if (digits.starts_with('+') && !digits.starts_with("+-")) digits.remove_prefix(1);
+  int exponent = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), exponent);
+  const Decimal number = parse_decimal(mantissa);
+  if (!number.is_valid || error != std::errc{} || end != digits.end() || mantissa.ends_with(' ') ||
+      mantissa.ends_with('-') || mantissa.ends_with('+') || exponent < -2 * kMaxScale) {
+    throw InvalidInputError(
+        "is not a number; expected digits with an optional sign and point, without other separators");
   }
-  throw InvalidInputError("is not a number; expected digits with an optional sign and point, without other separators");
+  if (exponent > std::ssize(mantissa.substr(std::min(mantissa.find('.'), mantissa.size() - 1) + 1)))
+    throw InvalidInputError("has an exponent, so a spreadsheet may have rounded it; expected all digits of the number");
+  return format_decimal(number, exponent);
 }
 
 }  // namespace
@@ -70,7 +81,7 @@ void FieldEncoder::convert_value(std::string_view value, char* field) const {
   if (type_ == pb::SchemaField::float_be || type_ == pb::SchemaField::float_le)
     return length_ == sizeof(float) ? encode_float<float>(value, field) : encode_float<double>(value, field);
   const Decimal number = parse_decimal(value);
-  if (!number.is_valid) throw_not_a_number(value);
+  if (!number.is_valid) return convert_value(expand_exponent(value), field);
   if (type_ == pb::SchemaField::decimal) return encode_decimal_text(value, number, field);
   DigitBuffer buffer;
   const std::string_view digits = scale_number(number, buffer);

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "record/input_validation.h"
+#include "util/numeric.h"
 
 namespace pipesort::record {
 namespace {

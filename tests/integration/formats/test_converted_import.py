@@ -10,7 +10,7 @@ from harness.api import wait_for_leader
 from harness.feeds import compress_file, format_payments, make_payments, run_zstd, write_payment_schema
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
-from harness.schemas import parse_csv
+from harness.schemas import Column, parse_csv, write_schema
 from harness.small_disks import resize_disk, use_small_disks
 from harness.waiting import wait_until
 
@@ -157,11 +157,30 @@ def test_archive_that_expands_beyond_the_disks_is_refused_before_they_fill(start
         assert not any("No space left" in log.read_text() for log in cluster.list_logs())
 
 
+@pytest.mark.parametrize("extension", ["gz", "zst"])
+def test_smallest_workers_import_rows_that_expand_a_thousandfold(start_cluster, tmp_path, extension):
+    cluster = start_cluster(nodes=3, disks=2, memory="48MiB")
+    schema = write_schema(tmp_path / "wide.toml", [Column("a", 0, 4000)])
+    for index in range(3):
+        cluster.write_import_file(index, 0, f"a.csv.{extension}", compress_file(extension, b"a\n" + b"x\n" * 15_000))
+    assert import_feeds(cluster, "a.csv.*", "--schema", schema, "--compress").parse_json()["record_count"] == 45_000
+    assert cluster.get_bytes("input", "--format", "csv") == b"a\n" + b"x\n" * 45_000
+
+
+def test_window_that_exceeds_the_memory_of_a_worker_is_refused(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, memory="128MiB")
+    cluster.write_import_file(0, 0, "a.zst", run_zstd(RECORDS[:1000], "--long=27"))
+    cluster.write_import_file(0, 0, "b.zst", run_zstd(RECORDS[:1000], "-19"))
+    assert "window_bytes=134217728" in import_feeds(cluster, "a.zst", expected_exit_code=EXIT_REFUSED).stderr
+    import_feeds(cluster, "b.zst")
+    assert cluster.get_bytes("input") == RECORDS[:1000]
+
+
 def start_slow_import(cluster, *options):
-    """Returns once worker 1 writes, at a rate at which it needs more than 10 seconds."""
+    """Returns once the workers write, at a rate at which each needs about 10 seconds for its files."""
     cluster.throttle_workers("1MB/s")
     client = cluster.spawn("import", "input", "--glob", "feeds", "--parity", "--job-id", "import", *options)
-    wait_until(lambda: cluster.list_scratch_files(1), "worker 1 writes")
+    wait_until(lambda: any(map(cluster.list_scratch_files, range(NODE_COUNT))), "a worker writes")
     return client
 
 

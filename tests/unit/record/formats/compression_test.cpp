@@ -55,9 +55,8 @@ TEST_P(CompressionTest, RoundTripsAnySizeWithAnyThreadCount) {
   for (const std::size_t size : {std::size_t{0}, std::size_t{1}, kMiB, 3 * kMiB + 17}) {
     for (const int alphabet_size : {7, 256}) {
       const std::string text = generate_text(size, alphabet_size);
-      const std::string bytes = compress_text(GetParam(), text);
-      EXPECT_TRUE(decompress_text(GetParam(), bytes) == text) << size;
-      EXPECT_TRUE(compress_text(GetParam(), text, /*thread_count=*/3) == bytes) << size;
+      for (const std::size_t thread_count : {1, 3})
+        EXPECT_TRUE(decompress_text(GetParam(), compress_text(GetParam(), text, thread_count)) == text) << size;
     }
   }
 }

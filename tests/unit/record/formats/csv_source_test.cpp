@@ -77,7 +77,8 @@ TEST(CsvSourceTest, ReadsFilesAsProgramsSaveThem) {
   for (const std::string& text :
        {"first-name,b\nx\"y,1\nz,2\n"s, "\xEF\xBB\xBF\"B\",\"First_Name\"\r\n1,\"x\"\"y\"\r\n\r\n\"2\",z"s,
         "first-name; b;\rx\"y;1;\rz;2,0;\r"s, "\nb\tfirst-name\n1\tx\"y\n 2\tz     \n\n"s,
-        "sep=:\r\nfirst-name:b\r\nx\"y:1\r\nz:+2\r\n"s, "first-name|b\nx\"y|1\nz|2\n"s}) {
+        "sep=:\r\nfirst-name:b\r\nx\"y:1\r\nz:+2\r\n"s, "first-name|b\nx\"y|1\n  \nz|2\n"s,
+        "b, first-name\n0.1e1, \"x\"\"y\"\n2, z\n"s}) {
     EXPECT_EQ(read_csv(get_pair_schema(), text), "x\"y 01z   02") << text;
   }
   EXPECT_EQ(read_csv(make_csv_schema({{"a", 3}}),
@@ -85,6 +86,8 @@ TEST(CsvSourceTest, ReadsFilesAsProgramsSaveThem) {
                      "a\0\n\0\xE9\0"s),
             "é ");
   EXPECT_EQ(read_csv(get_pair_schema(), "b,first-name"), "");
+  EXPECT_EQ(read_csv(get_pair_schema(), "b,first-name\n,\n"), "      ");
+  EXPECT_EQ(read_csv(make_csv_schema({{"a", 1, "int-be"}, {"b", 1}}), "a,b\n,\n65,b\n,\n"), "Ab");
 }
 
 TEST(CsvSourceTest, NamesTheLineAndColumnOfASyntaxError) {
