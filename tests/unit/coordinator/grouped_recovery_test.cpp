@@ -122,5 +122,17 @@ TEST_F(GroupedRecoveryTest, WorkerWithoutMemoryForTheStoredStepsGetsNoBuckets) {
   EXPECT_EQ(status.nodes(0).output_record_count(), 0);
 }
 
+// Some of these sizes suffice for new buckets with fewer steps, which is what the admission checks.
+class SmallWorkerTest : public GroupedRecoveryTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(MemoryMiB, SmallWorkerTest, testing::Range(50, 80, 2));
+
+TEST_P(SmallWorkerTest, SortKeepsItsBucketsWhateverMemoryAWorkerReturnsWith) {
+  start_merge();
+  cluster_.get_worker(0).memory_bytes = GetParam() * kMiB;
+  cluster_.restart_worker(0);
+  EXPECT_EQ(get_counter(expect_success(), "buckets_discarded"), 0);
+}
+
 }  // namespace
 }  // namespace pipesort::coordinator::simulation
