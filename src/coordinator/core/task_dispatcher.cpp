@@ -116,7 +116,10 @@ void TaskDispatcher::send_spec(Task& task, pb::TaskSpec& spec) {
 
 void TaskDispatcher::send_update(TaskId task_id) {
   const std::shared_ptr<Task> task = find_task(task_id);
-  if (!task || !task->definition.build_update || !membership_.is_connected(task->definition.worker)) return;
+  // The worker of a lost task may have restarted without it.
+  if (!task || task->is_finished || !task->definition.build_update ||
+      !membership_.is_connected(task->definition.worker))
+    return;
   pb::CoordinatorMessage message;
   pb::TaskUpdate& update = *message.add_update_tasks();
   update.set_task_id(task_id);

@@ -33,12 +33,13 @@ std::vector<std::vector<std::uint64_t>> list_columns(const pb::ParityGroup& grou
 class RebuildPlanner {
  public:
   RebuildPlanner(const storage::ParityIndex& index, const WorkerMap& workers,
-                 const std::set<std::string>& avoided_workers, const DiskIdSet& avoided_disks)
+                 const std::set<std::string>& avoided_workers, const DiskIdSet& avoided_disks, double max_home_seconds)
       : index_(index),
         header_(index.get_manifest().header()),
         workers_(workers),
         avoided_workers_(avoided_workers),
-        avoided_disks_(avoided_disks) {}
+        avoided_disks_(avoided_disks),
+        max_home_seconds_(max_home_seconds) {}
 
   CopyPlan plan(DrainPolicy policy, const std::function<std::uint64_t()>& generate_write_id,
                 const std::set<std::uint64_t>& excluded_file_ids) && {
@@ -159,6 +160,15 @@ class RebuildPlanner {
                                                                                      : &workers_.at(holder->first);
   }
 
+  bool exceeds_home_time(const WorkerInfo& home, std::uint64_t byte_count) {
+    double rate = 0;
+    for (const std::uint32_t index : home.list_writable_disks({})) {
+      if (std::cmp_less(index, home.hardware.disks_size()))
+        rate += home.hardware.disks(static_cast<int>(index)).write_bytes_per_second();
+    }
+    return rate > 0 && static_cast<double>(written_bytes_[home.name] + byte_count) / rate > max_home_seconds_;
+  }
+
   // Keeping a column on one worker leaves the other free domains to other columns.
   std::optional<pb::Replica> choose_target(const pb::DataFile& file) {
     const std::uint64_t byte_count = get_stored_size(file);
@@ -172,12 +182,14 @@ class RebuildPlanner {
     };
     const bool is_data = home_workers_.contains(file.id());
     if (neighbors.column_holders.empty()) neighbors.column_holders.insert(home_workers_[file.id()]);
+    const WorkerInfo* const home = is_data ? home_workers_.at(file.id()) : nullptr;
     const WorkerInfo* const partition_holder = find_partition_holder(file.id());
     using Cost = std::tuple<bool, bool, int, bool, bool, std::uint64_t, std::uint64_t, std::uint64_t, std::uint64_t>;
     std::optional<std::pair<Cost, DiskId>> best;
     for (const WorkerInfo* worker : list_writable_workers(workers_)) {
       const int conflict_count = count_conflicts(*worker);
-      const bool is_apart = conflict_count > 0 || !neighbors.column_holders.contains(worker);
+      const bool is_apart = conflict_count > 0 || !neighbors.column_holders.contains(worker) ||
+                            (worker == home && exceeds_home_time(*worker, byte_count));
       // Groups with two columns in one domain are encoded again, which reads all data of all their disks.
       const std::uint64_t load_bytes = conflict_count > 0 ? 0 : disk_bytes_[worker->name];
       // Every later sort waits for the worker with the most input, which matters more than this repair's time.
@@ -206,6 +218,7 @@ class RebuildPlanner {
     plan_.has_target_in_own_group |= count_conflicts(workers_.at(disk.first)) > 0;
     space_.add_file(disk, byte_count);
     received_bytes_[disk.first] += byte_count;
+    written_bytes_[disk.first] += byte_count;
     disk_bytes_[disk.first] += byte_count + byte_count / kWriteSurchargeDivisor;
     reads_.add_bytes(disk, byte_count);
     data_bytes_[disk] += byte_count;
@@ -279,6 +292,7 @@ class RebuildPlanner {
   const WorkerMap& workers_;
   const std::set<std::string>& avoided_workers_;
   const DiskIdSet& avoided_disks_;
+  const double max_home_seconds_;
   const DiskIdSet slow_disks_ = select_slow_disks(workers_);
   const bool covers_racks_ = can_parity_survive_rack_loss(workers_, get_rack_policy(header_));
   PlannedSpace space_{workers_};
@@ -292,6 +306,7 @@ class RebuildPlanner {
   // What each worker receives over its link, and what it reads and writes.
   std::map<std::string, std::uint64_t> received_bytes_;
   std::map<std::string, std::uint64_t> disk_bytes_;
+  std::map<std::string, std::uint64_t> written_bytes_;
   // Of the dataset, without its parity: what each disk reads for this repair and for any later scan.
   std::map<DiskId, std::uint64_t> data_bytes_;
   std::map<std::string, std::vector<std::uint64_t>> rebuilt_file_ids_;
@@ -315,8 +330,8 @@ void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& 
 CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& workers,
                        const std::set<std::string>& avoided_workers, DrainPolicy policy,
                        const std::function<std::uint64_t()>& generate_write_id, const DiskIdSet& avoided_disks,
-                       const std::set<std::uint64_t>& excluded_file_ids) {
-  return RebuildPlanner(index, workers, add_slow_workers(workers, avoided_workers), avoided_disks)
+                       const std::set<std::uint64_t>& excluded_file_ids, double max_home_seconds) {
+  return RebuildPlanner(index, workers, add_slow_workers(workers, avoided_workers), avoided_disks, max_home_seconds)
       .plan(policy, generate_write_id, excluded_file_ids);
 }
 

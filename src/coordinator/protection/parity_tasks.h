@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+
 #include "coordinator/protection/replica_tasks.h"
 #include "storage/files/storage_context.h"
 #include "storage/parity/index.h"
@@ -21,10 +23,13 @@ void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& 
 //
 // With `generate_write_id`, several workers share each file if there are few. Their success does not prove that the
 // target has kept all parts, so the caller must confirm those files.
+//
+// The worker that has the rest of a partition is preferred until its disks have `max_home_seconds` of writes.
 CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& workers,
                        const std::set<std::string>& avoided_workers, DrainPolicy policy = DrainPolicy::kVacate,
                        const std::function<std::uint64_t()>& generate_write_id = {},
-                       const DiskIdSet& avoided_disks = {}, const std::set<std::uint64_t>& excluded_file_ids = {});
+                       const DiskIdSet& avoided_disks = {}, const std::set<std::uint64_t>& excluded_file_ids = {},
+                       double max_home_seconds = HUGE_VAL);
 
 // Returns the manifest without the columns of data files that have no usable replica. Its groups have the tolerances
 // that rebuilding those files in further domains would give them. It is for planning only.

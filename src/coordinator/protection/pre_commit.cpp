@@ -22,6 +22,8 @@ constexpr int kMaxPartitionedAttemptCount = 3;
 constexpr int kRequiredParityTolerance = 1;
 
 constexpr int kMaxFailedRebuildCount = 3;
+// One worker needs 100 s for the files of a disk of 60 GB, and a large cluster about a tenth of that.
+constexpr double kMaxHomeRebuildSeconds = 3;
 // Per holder. The remaining attempts of the RetryBudget are for the replacement of its replicas.
 constexpr int kMaxFailedConfirmationCount = 3;
 // Per target. It leaves attempts of the RetryBudget for a commit without that target.
@@ -137,7 +139,8 @@ void PreCommit::rebuild_files() {
   CopyPlan plan =
       plan_rebuilds(storage::ParityIndex(borrow_manifest(result_.manifest)),
                     context_.get_space_ledger().subtract_reservations(context_.get_job_id()), avoided_workers_,
-                    DrainPolicy::kKeep, std::bind_front(&JobContext::generate_id, &context_), avoided_disks_);
+                    DrainPolicy::kKeep, std::bind_front(&JobContext::generate_id, &context_), avoided_disks_,
+                    /*excluded_file_ids=*/{}, may_scatter_partitions_ ? kMaxHomeRebuildSeconds : HUGE_VAL);
   if (!plan.space_shortage.empty()) return give_up_rebuilding(plan.space_shortage);
   if (plan.specs.empty()) return give_up_rebuilding("no worker accepts data");
   try {

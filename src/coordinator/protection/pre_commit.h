@@ -44,6 +44,10 @@ class PreCommit {
   // parity if others can take it.
   void enable_eviction(const std::set<std::string>& evicted_workers, std::set<std::string> isolated_workers);
 
+  // For output whose partitions need not lie on one worker each. A worker then gets back only as many of the files of
+  // its failed disk as it writes in a few seconds.
+  void allow_scattered_partitions() { may_scatter_partitions_ = true; }
+
   // `manifest` is the job's output, with record_size and replica_count set. `on_done` may destroy this object or call
   // start() again, and is called from inside start() if no task is needed. Repeated failures are thrown as an Error.
   void start(pb::Manifest manifest, Callback on_done);
@@ -113,6 +117,7 @@ class PreCommit {
   int partitioned_attempt_count_ = 0;
   std::uint64_t copy_byte_count_ = 0;
   bool is_copying_ = false;
+  bool may_scatter_partitions_ = false;
 };
 
 // Publishes the manifest. Throws Error if files are lost.

@@ -10,7 +10,12 @@ def test_forecast_counts_the_encoding_that_follows_a_loss(start_cluster):
     cluster.run("generate", "input", "--records", 500_000, "--replicas", 2)
     cluster.throttle_workers("1MB/s")
     cluster.run("sort", "input", "output", "--parity", "--job-id", "sort", "--detach")
-    cluster.wait_for_status("sort", lambda status: status["phase"] in ("merge", "sync"), "it has all records")
+    # After a second fault in a small cluster, no round encodes the kept output beside its merge.
+    cluster.wait_for_status("sort", lambda status: status["phase"] == "exchange", "it has ranges")
+    cluster.restart("worker", 0)
+    cluster.wait_for_status(
+        "sort", lambda status: status["phase"] in ("recovery_merge", "recovery_sync"), "it has all records"
+    )
     cluster.kill("worker", 1)
     cluster.wait_for_status("sort", lambda status: status["phase"] == "encode", "it encodes the kept output again")
     # Each survivor has to read about 8 MB, which now takes 40 s instead of the predicted 12.

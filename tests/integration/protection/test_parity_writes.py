@@ -146,7 +146,7 @@ def test_rows_of_a_member_lost_in_the_merge_are_encoded_again(cluster, fault):
     start_sort_until_merge(cluster)
     getattr(cluster, fault)("worker", FAULTY_INDEX)
     counters = finish_sort(cluster)
-    assert counters["recovery_round"] == 1 and counters["parity_encoded"] == 1
+    assert counters["recovery_round"] == 1 and counters["encoding_overlapped"] == 1
     if fault == "pause":
         cluster.kill("worker", FAULTY_INDEX)
     assert_output_survives(cluster, [4])
@@ -156,7 +156,8 @@ def test_two_members_are_lost_in_the_merge(cluster):
     start_sort_until_merge(cluster)
     cluster.kill("worker", 1)
     cluster.kill("worker", 2)
-    assert finish_sort(cluster)["parity_encoded"] == 1
+    # If the losses end a round each, the encoding is left for the commit.
+    assert {"encoding_overlapped", "parity_encoded"} & set(finish_sort(cluster))
     assert_output_survives(cluster, [4])
 
 
@@ -168,7 +169,8 @@ def test_disks_of_a_holder_fail_in_the_merge(cluster, fault):
     cluster.throttle_workers(FAST_BANDWIDTH, [index for index in range(WORKER_COUNT) if index != FAULTY_INDEX])
     counters = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]
     # If the worker abandons only its ranges, all groups can keep one parity file, and nothing is encoded again.
-    assert {"parity_encoded", "ranges_abandoned"} & set(counters) and "dataset_degraded" not in counters
+    assert {"encoding_overlapped", "parity_encoded", "ranges_abandoned"} & set(counters)
+    assert "dataset_degraded" not in counters
     assert_output_survives(cluster, [4])
 
 
@@ -213,7 +215,7 @@ def test_output_that_replaces_a_dataset_has_full_protection_at_its_commit(cluste
     start_sort_until_merge(cluster, ["--parity", "--replace"])
     cluster.restart("worker", FAULTY_INDEX)
     counters = finish_sort(cluster)
-    assert "parity_encoded" in counters and "parity_reduced" not in counters
+    assert "encoding_overlapped" in counters and "parity_reduced" not in counters
     assert_output_survives(cluster, [0, 4])
 
 

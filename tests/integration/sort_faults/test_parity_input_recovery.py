@@ -50,7 +50,7 @@ def test_loss_in_the_second_pass_keeps_the_output_and_restores_its_parity(cluste
     cluster.kill("worker", 1)
     wait_for_rebuilding_rounds(cluster, 1)
     counters = finish_sort(cluster)
-    assert counters["bytes_shared"] > 0 and counters["parity_encoded"] > 0 and "parity_reduced" not in counters
+    assert counters["bytes_shared"] > 0 and counters["encoding_overlapped"] > 0 and "parity_reduced" not in counters
     assert cluster.list_datasets()["output"]["tolerated_loss_count"] == 2
 
 

@@ -35,6 +35,7 @@ void SortCommit::start() {
   pre_commit_ = std::make_unique<PreCommit>(context_);
   if (parameters_.shape.has_protected_input())
     pre_commit_->enable_eviction(list_evicted_workers(progress_, context_.get_workers()), isolated_workers_);
+  if (!parameters_.partition_control.is_active()) pre_commit_->allow_scattered_partitions();
   pre_commit_->start(std::move(manifest), [this](PreCommitResult result) { handle_pre_commit(std::move(result)); });
 }
 

@@ -96,7 +96,7 @@ void BucketHolders::exclude_small_receivers(pb::RoundPlan& plan) {
     if (holder != nullptr && holder->incarnation() == worker.incarnation) continue;
     if (!shapes) shapes = make_group_round_shapes(parameters_.shape, receivers, buckets);
     try {
-      plan::choose_holder_settings(get_usable_hardware(worker), *shapes, buckets.step_count());
+      plan::choose_holder_settings(worker.hardware, *shapes, buckets.step_count());
     } catch (const RefusedError& error) {
       reasons[member_indexes[index]] = fmt::format("worker {} gets no buckets: {}", worker.name, error.what());
     }
@@ -147,8 +147,8 @@ void BucketHolders::start_new_holders(WorkerList receivers) {
     if (holder.store_id() != 0) continue;
     pb::TaskSpec spec;
     spec.set_job_id(context_.get_job_id());
-    *spec.mutable_holder() = plan::choose_holder_settings(
-        get_usable_hardware(context_.get_workers().at(holder.worker())), shapes, buckets.step_count());
+    *spec.mutable_holder() =
+        plan::choose_holder_settings(context_.get_workers().at(holder.worker()).hardware, shapes, buckets.step_count());
     *spec.mutable_holder()->mutable_key() = parameters_.key;
     holder.set_store_id(context_.generate_id());
     add_task(holder, [spec = std::move(spec)]() mutable -> pb::TaskSpec& { return spec; });

@@ -19,10 +19,11 @@ constexpr double kMinGroupFillFactor = 0.6;
 // A smaller difference between the groups is within the error of their ranges.
 constexpr double kMaxRegroupedFill = 0.99;
 
-std::vector<pb::NodeHardware> list_usable_hardware(WorkerList workers) {
+// A worker has buffers for its failed disks too, so a store that counted only the others would displace its runs.
+std::vector<pb::NodeHardware> list_worker_hardware(WorkerList workers) {
   std::vector<pb::NodeHardware> nodes;
   nodes.reserve(workers.size());
-  for (const WorkerInfo* worker : workers) nodes.push_back(get_usable_hardware(*worker));
+  for (const WorkerInfo* worker : workers) nodes.push_back(worker->hardware);
   return nodes;
 }
 
@@ -72,7 +73,7 @@ pb::BucketPlan create_bucket_plan(const plan::SortShape& shape, WorkerList recei
   buckets.mutable_group_sizes()->Add(group_sizes.begin(), group_sizes.end());
   for (std::size_t index = 0; index < receivers.size(); ++index)
     add_holder(*receivers[index], group_indexes[index], buckets);
-  const std::vector<pb::NodeHardware> nodes = list_usable_hardware(receivers);
+  const std::vector<pb::NodeHardware> nodes = list_worker_hardware(receivers);
   *buckets.mutable_slices() = plan::choose_slice_layout({.record_count = shape.get_input_record_count(),
                                                          .record_size = shape.get_input_record_size(),
                                                          .member_count = receivers.size(),
@@ -84,7 +85,7 @@ pb::BucketPlan create_bucket_plan(const plan::SortShape& shape, WorkerList recei
 
 plan::GroupRoundShapes make_group_round_shapes(const plan::SortShape& shape, WorkerList receivers,
                                                const pb::BucketPlan& buckets) {
-  const std::vector<pb::NodeHardware> nodes = list_usable_hardware(receivers);
+  const std::vector<pb::NodeHardware> nodes = list_worker_hardware(receivers);
   return plan::make_group_round_shapes(plan::make_round_shape(nodes, shape, pb::ExchangeRoute::direct),
                                        buckets.group_sizes_size(), std::ranges::max(buckets.group_sizes()),
                                        std::ranges::min(nodes, {}, &pb::NodeHardware::memory_bytes).memory_bytes());

@@ -98,6 +98,22 @@ TEST_F(ParityTasksTest, CorruptFileIsRebuiltOnTheWorkerOfItsPartition) {
               testing::ElementsAre(testing::Pair(3, testing::ElementsAre("w3/0"))));
 }
 
+TEST_F(ParityTasksTest, FilesThatTheWorkerOfTheirPartitionCannotWriteInTimeGoToFreeDomains) {
+  create_dataset(kMemberCount + 2);
+  WorkerInfo& home = workers_.at("w3");
+  // Together the disks write one file per second.
+  for (int index = 0; index < kFilesPerMember; ++index)
+    home.hardware.add_disks()->set_write_bytes_per_second(100.0 * kUnitsPerFile * kUnitRecordCount / kFilesPerMember);
+  for (const int index : {0, 1, 2}) home.bad_file_ids.insert(manifest_.partitions(3).files(index).id());
+  const auto count_home_files = [this](double max_home_seconds) {
+    const CopyPlan plan = plan_rebuilds(make_index(), workers_, {}, DrainPolicy::kKeep, {}, {}, {}, max_home_seconds);
+    EXPECT_FALSE(plan.has_target_in_own_group);
+    return std::ranges::count_if(list_targets(plan).at(3), [](const auto& disk) { return disk.starts_with("w3/"); });
+  };
+  EXPECT_EQ(count_home_files(HUGE_VAL), 3);
+  EXPECT_EQ(count_home_files(1.5), 1);
+}
+
 TEST_F(ParityTasksTest, SlowDiskIsNoRebuildTarget) {
   create_dataset(kMemberCount + 2);
   for (auto& [name, worker] : workers_) {
