@@ -4,13 +4,15 @@
 
 #include <algorithm>
 #include <atomic>
+#include <condition_variable>
 #include <cstring>
-#include <future>
 #include <system_error>
+#include <utility>
 
 #include "record/frames/frame_index.h"
 #include "storage/files/buffers.h"
 #include "storage/files/manifest_layout.h"
+#include "util/concurrency/mutex.h"
 #include "util/error.h"
 
 namespace pipesort::storage {
@@ -37,33 +39,59 @@ std::vector<std::optional<std::uint32_t>> append_block_crcs(std::uint32_t& crc, 
   return block_crcs;
 }
 
+// The calls of one run_all(). A helper that starts after all of them have been taken does nothing, so the caller need
+// not wait for the scheduler to run it.
+class CallBatch {
+ public:
+  // `function` must live until wait_for_calls() returns.
+  CallBatch(std::size_t count, const std::function<void(std::size_t index)>& function)
+      : count_(count), function_(&function) {}
+
+  void take_calls() {
+    for (std::size_t index = next_index_++; index < count_; index = next_index_++) {
+      std::exception_ptr error;
+      try {
+        (*function_)(index);
+      } catch (...) {
+        error = std::current_exception();
+      }
+      const MutexLock lock(mutex_);
+      if (error) error_ = std::move(error);
+      if (++finished_count_ == count_) finished_.notify_all();
+    }
+  }
+
+  void wait_for_calls() {
+    MutexLock lock(mutex_);
+    finished_.wait(lock, [this]() REQUIRES(mutex_) { return finished_count_ == count_; });
+    if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
+  }
+
+ private:
+  const std::size_t count_;
+  const std::function<void(std::size_t index)>* const function_;
+  std::atomic<std::size_t> next_index_ = 0;
+  Mutex mutex_;
+  std::condition_variable_any finished_;
+  std::size_t finished_count_ GUARDED_BY(mutex_) = 0;
+  std::exception_ptr error_ GUARDED_BY(mutex_);
+};
+
 }  // namespace
 
 CompressionThreads::CompressionThreads(std::size_t thread_count)
     : helper_count_(subtract_saturating(thread_count, 1)), helpers_(helper_count_, kHelperIdleTimeout) {}
 
 void CompressionThreads::run_all(std::size_t count, const std::function<void(std::size_t index)>& function) {
-  std::atomic<std::size_t> next_index = 0;
-  const auto take_indexes = [&] {
-    for (std::size_t index = next_index++; index < count; index = next_index++) function(index);
-  };
-  std::packaged_task<void()> own_task(take_indexes);
-  std::vector<std::future<void>> results;
-  results.reserve(helper_count_ + 1);
-  results.push_back(own_task.get_future());
+  const auto batch = std::make_shared<CallBatch>(count, function);
   try {
-    while (results.size() < std::min(count, helper_count_ + 1)) {
-      const auto task = std::make_shared<std::packaged_task<void()>>(take_indexes);
-      std::future<void> result = task->get_future();
-      helpers_.post([task](const std::stop_token&) { (*task)(); });
-      results.push_back(std::move(result));
-    }
+    for (std::size_t thread_count = 1; thread_count < std::min(count, helper_count_ + 1); ++thread_count)
+      helpers_.post([batch](const std::stop_token&) { batch->take_calls(); });
   } catch (const std::system_error&) {
     // The process is at its limit of threads, so this one does all the work.
   }
-  own_task();
-  for (const std::future<void>& result : results) result.wait();
-  for (std::future<void>& result : results) result.get();
+  batch->take_calls();
+  batch->wait_for_calls();
 }
 
 FileCompressor::FileCompressor(const Options& options)
@@ -136,9 +164,10 @@ void FileCompressor::encode_pending_records() {
   pending_records_.clear();
 }
 
-FileCompressor::EncodedFrame FileCompressor::encode_in_place(MutableBytes records) const {
+FileCompressor::EncodedFrame FileCompressor::encode_in_place(MutableBytes records,
+                                                             record::FrameEncoding encoding) const {
   record::FrameCodec& codec = record::FrameCodec::get_thread_instance();
-  const Bytes stored = codec.encode_frame(records, options_.record_size, encoding_);
+  const Bytes stored = codec.encode_frame(records, options_.record_size, encoding);
   const std::uint32_t stored_crc = compute_crc32(stored);
   if (stored.size() == records.size()) return {stored.size(), stored_crc, stored_crc};
   // A CRC alone would miss a permutation of records that end with their own.
@@ -152,32 +181,38 @@ FileCompressor::EncodedFrame FileCompressor::encode_in_place(MutableBytes record
 
 Bytes FileCompressor::encode_frames(MutableBytes records) {
   const std::size_t frame_size = frame_record_count_ * options_.record_size;
+  const auto get_frame = [&](std::size_t index) {
+    return records.subspan(index * frame_size, std::min(frame_size, records.size() - index * frame_size));
+  };
+  const auto run_all = [&](std::size_t count, const std::function<void(std::size_t)>& function) {
+    if (options_.threads != nullptr) return options_.threads->run_all(count, function);
+    for (std::size_t index = 0; index < count; ++index) function(index);
+  };
+  std::vector<EncodedFrame> frames(divide_rounding_up(records.size(), frame_size));
+  // The frames before this one continue with the current encoding.
+  constexpr std::size_t kInterval = record::kFramesPerEncodingChoice;
+  const std::size_t first_choice_index = round_up(offsets_.size() - 1, kInterval) - (offsets_.size() - 1);
+  std::vector encodings(1 + divide_rounding_up(subtract_saturating(frames.size(), first_choice_index), kInterval),
+                        encoding_);
+  run_all(encodings.size() - 1, [&](std::size_t index) {
+    encodings[index + 1] = record::FrameCodec::get_thread_instance().choose_encoding(
+        get_frame(first_choice_index + index * kInterval), options_.record_size);
+  });
+  encoding_ = encodings.back();
+  run_all(frames.size(), [&](std::size_t index) {
+    frames[index] = encode_in_place(get_frame(index), encodings[(index + kInterval - first_choice_index) / kInterval]);
+  });
+
   std::byte* const start = records.data();
   std::byte* end = start;
-  while (!records.empty()) {
-    const auto get_frame = [&](std::size_t index) {
-      return records.subspan(index * frame_size, std::min(frame_size, records.size() - index * frame_size));
-    };
-    const std::size_t rank = (offsets_.size() - 1) % record::kFramesPerEncodingChoice;
-    if (rank == 0)
-      encoding_ = record::FrameCodec::get_thread_instance().choose_encoding(get_frame(0), options_.record_size);
-    std::vector<EncodedFrame> frames(
-        std::min(record::kFramesPerEncodingChoice - rank, divide_rounding_up(records.size(), frame_size)));
-    const auto encode_frame = [&](std::size_t index) { frames[index] = encode_in_place(get_frame(index)); };
-    if (options_.threads != nullptr) {
-      options_.threads->run_all(frames.size(), encode_frame);
-    } else {
-      for (std::size_t index = 0; index < frames.size(); ++index) encode_frame(index);
-    }
-    for (const EncodedFrame& frame : frames) {
-      const std::size_t size = get_frame(0).size();
-      if (end != records.data()) std::memmove(end, records.data(), frame.stored_size);
-      end += frame.stored_size;
-      records = records.subspan(size);
-      offsets_.push_back(offsets_.back() + frame.stored_size);
-      stored_crc_ = append_crc(stored_crc_, frame.stored_crc, frame.stored_size);
-      decoded_crc_ = append_crc(decoded_crc_, frame.records_crc, size);
-    }
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    const EncodedFrame& frame = frames[index];
+    const Bytes source = get_frame(index);
+    if (end != source.data()) std::memmove(end, source.data(), frame.stored_size);
+    end += frame.stored_size;
+    offsets_.push_back(offsets_.back() + frame.stored_size);
+    stored_crc_ = append_crc(stored_crc_, frame.stored_crc, frame.stored_size);
+    decoded_crc_ = append_crc(decoded_crc_, frame.records_crc, source.size());
   }
   return {start, end};
 }

@@ -65,7 +65,7 @@ class FileCompressor {
     std::uint32_t records_crc = 0;
   };
 
-  EncodedFrame encode_in_place(MutableBytes records) const;
+  EncodedFrame encode_in_place(MutableBytes records, record::FrameEncoding encoding) const;
   // Replaces the records of frames, of which only the file's last may be short, by their stored bytes. Returns those.
   Bytes encode_frames(MutableBytes records);
   void encode_pending_records();
