@@ -64,6 +64,8 @@ constexpr double kSortRate = 200e6;
 constexpr double kCompressingSortRate = 100e6;
 // Output bytes per second that one thread merges and checks, with the same slack.
 constexpr double kMergeRate = 700e6;
+// It also decodes runs, and one of the threads is always compressing a stripe.
+constexpr double kDecodingMergeRate = 200e6;
 // At higher ratios, more threads would only take memory.
 constexpr double kMaxThreadCompressionRatio = 4;
 
@@ -224,7 +226,8 @@ void choose_threads(const pb::NodeHardware& hardware, const DiskSummary& disks, 
   const std::size_t max_thread_count = std::min<std::size_t>(hardware.thread_count(), arena_bytes / (64 * kMiB));
   settings.partition_thread_count = choose_thread_count(record_rate, partition_rate, max_thread_count / 2);
   settings.sort_thread_count = choose_thread_count(record_rate, sort_rate, max_thread_count);
-  settings.merge_thread_count = choose_thread_count(record_rate, kMergeRate, max_thread_count / 2);
+  settings.merge_thread_count =
+      choose_thread_count(record_rate, is_compressed ? kDecodingMergeRate : kMergeRate, max_thread_count / 2);
   // Each partition thread holds a chunk, and the disks' own buffers suffice for two.
   settings.chunk_buffers_per_disk += subtract_saturating(settings.partition_thread_count, 2) / disks.count;
 }
