@@ -2,6 +2,7 @@
 #include "fuzz_target.h"
 #include "record/key_values.h"
 #include "record/query/record_filter.h"
+#include "record/query/reference_filter.h"
 #include "record/schema/schema.h"
 #include "record/schema/schema_file.h"
 
@@ -14,14 +15,20 @@ constexpr std::string_view kCopybook =
 // Returns the number of kept records.
 std::size_t apply_filter(const pb::RecordFilter& message, std::string_view input) {
   static const pb::Schema kSchema = record::parse_schema_file(kCopybook, {});
-  record::KeyFieldMessages key;
-  for (const char* name : {"T", "P", "F"}) key.Add()->set_name(name);
-  const record::RecordFilter filter(message, kSchema, record::resolve_key_names(kSchema, key));
-  Bytes records = std::as_bytes(std::span(input)).first(round_down(input.size(), kSchema.record_size()));
+  pb::SortFilter definition;
+  *definition.mutable_options() = message;
+  *definition.mutable_schema() = kSchema;
+  for (const char* name : {"T", "P", "F"}) definition.add_key()->set_name(name);
+  *definition.mutable_key() = record::resolve_key_names(kSchema, definition.key());
+  const record::RecordFilter filter(definition);
+  const Bytes all_records = std::as_bytes(std::span(input)).first(round_down(input.size(), kSchema.record_size()));
+  Bytes records = all_records;
   record::FilteredBatch batch;
   record::FilterTally tally;
   while (!records.empty()) filter.filter_batch(filter.take_batch(records), tally.input.record_count, batch, &tally);
   tally.prove_conservation();
+  check_property(record::ReferenceFilter(definition).tally_input(all_records, /*first_ordinal=*/0) == tally.projected,
+                 "verify keeps the records that the sort keeps");
   filter.check_omitted_keys();
   return tally.kept.record_count;
 }
