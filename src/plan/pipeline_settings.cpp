@@ -105,8 +105,9 @@ std::size_t choose_request_bytes(const DiskSummary& disks, std::size_t usable_by
 
 // Beside a merge, chunk buffers displace records, so an extent passes through a few small ones. A round that only
 // spills reuses their memory for its stripes, which suffices unless its extents have several requests.
-void choose_chunks(std::size_t disk_count, std::size_t arena_bytes, const RoundShape& shape,
+void choose_chunks(const DiskSummary& disks, std::size_t thread_count, std::size_t arena_bytes, const RoundShape& shape,
                    PipelineSettings& settings) {
+  const std::size_t disk_count = disks.count;
   const std::size_t extent_bytes =
       std::max(settings.request_bytes, shape.bytes_per_member / disk_count / kMinExtentsPerDisk);
   const bool is_streamed = shape.may_reread || 2 * extent_bytes >= 3 * settings.request_bytes;
@@ -118,8 +119,9 @@ void choose_chunks(std::size_t disk_count, std::size_t arena_bytes, const RoundS
   bytes = std::min(settings.request_bytes, round_up(bytes, std::lcm(record_size, storage::kChecksumBlockSize)));
   settings.chunk_bytes = record_size * storage::choose_aligned_record_count(record_size, bytes);
   settings.chunks_per_extent = (extent_bytes + settings.chunk_bytes / 2) / settings.chunk_bytes;
-  // The second reader queues the continuation of the running read.
-  settings.readers_per_disk = disk_count == 1 || settings.chunks_per_extent > 1 ? 2 : 1;
+  // The second reader queues the continuation of the running read. It is useless if the disks outrun the only thread.
+  const bool is_cpu_limited = thread_count == 1 && disks.total_rate > kSortRate;
+  settings.readers_per_disk = disk_count == 1 || (settings.chunks_per_extent > 1 && !is_cpu_limited) ? 2 : 1;
   settings.chunk_buffers_per_disk =
       record_size > arena_bytes / 64 ? 1 : settings.readers_per_disk + (disk_count == 1 ? 2 : 1);
   if (shape.kind == pb::merge_round && settings.chunk_buffers_per_disk > 1)
@@ -355,7 +357,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   const DiskSummary disks = summarize_disks(hardware);
   PipelineSettings settings;
   settings.request_bytes = choose_request_bytes(disks, shape.reserve_bytes > 0 ? arena_bytes / 2 : arena_bytes, shape);
-  choose_chunks(disks.count, arena_bytes, shape, settings);
+  choose_chunks(disks, hardware.thread_count(), arena_bytes, shape, settings);
   choose_threads(hardware, disks, arena_bytes, shape, settings);
   choose_pages(arena_bytes, shape, settings);
   settings.seek_bytes = static_cast<std::size_t>(disks.seek_bytes);
