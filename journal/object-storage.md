@@ -15,7 +15,7 @@ mount that either failed or lost data. The exports to directories rest on `renam
 | How is it linked? | As a shared library | Built first. It brought 25 more libraries, and `pipesort --version` went from 19.6 to 23.6 MB and from 19 to 23 ms of CPU, under load. A worker's allowance for the whole process is 29 MiB |
 | | `dlopen` at the first request | Chosen. Only a worker with `s3_endpoint` sets 12 MiB aside. The packages have to name the library themselves |
 | Which checksum protects a part? | CRC-32C | Cheapest, but SeaweedFS accepts a wrong one |
-| | `Content-MD5` | Chosen. It is signed, and needs no newer feature. It costs a core for about 600 MB/s, spread over the streams |
+| | `Content-MD5` | Chosen. It is signed, and needs no newer feature. It costs a core for about 800 MB/s, spread over the streams |
 | Concurrency | One thread for each request, with blocking transfers | Chosen over `curl_multi`, since a worker needs at most a few dozen |
 
 ## An export without rename
@@ -48,3 +48,15 @@ and then lists again. That has not been measured at such a size.
 Objects go through the path of converted files, also plain ones, so there is one set of checks. One worker lists. An object has one
 holder, which is only a preference: all workers as holders would be 80 million entries for the largest listing. A batch is read as the
 concatenation of its ranges, so requests run ahead across small objects.
+
+## Measurements
+
+docs/object-storage.md has the current figures, which are 1.04 to 1.17 times the limit. What did not meet 1.25:
+
+| Case | Result | Cause |
+| --- | --- | --- |
+| The first exports | The step seal took 2.5 s | The mock joined the parts under its lock. It now joins them at the first read |
+| Disks of 20 MB/s, and a limit of 3.75 s for the export and 7.5 s for the import | 1.5 to 1.7 and 1.25 to 1.5 times the limit, in one run | The steps around the transfer, and streams whose buffers hold most of so small an input, so that reading and sending hardly overlap |
+| The export of a sort's output with two replicas | 1.44 to 1.47 times the limit | The guess was 16 readers that seek. But `verify` of the same dataset took 6.5 s against the export's 6.7 s for its parts, so the cause lies in the reading of striped partitions, which both share. It was not found |
+
+A first write to a new SeaweedFS takes 15 to 19 s, because its master waits for volume servers. The workers' stall timeout of 30 s covers that.

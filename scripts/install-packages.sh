@@ -10,7 +10,7 @@ declare -A packages_by_group=(
   [bench]="fio iproute2 xfsprogs"
   [test]="python3 liblz4-1 python3-pytest python3-pytest-xdist python3-numpy python3-yaml python3-jsonschema python3-crc32c
     python3-selenium chromium chromium-driver bindfs etcd-client prometheus
-    zstd xfsprogs e2fsprogs nftables iproute2 libfaketime"
+    openssl zstd xfsprogs e2fsprogs nftables iproute2 libfaketime"
   [lint]="git clang libclang-rt-14-dev clang-format clang-tidy flake8 mypy shellcheck"
   [package]="dpkg-dev patchelf etcd-client libstdc++-12-pic"
 )

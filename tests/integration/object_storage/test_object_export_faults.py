@@ -6,7 +6,7 @@ import threading
 import pytest
 
 from harness.api import wait_for_leader
-from harness.object_store import ROOT, Bucket, RequestGate
+from harness.object_store import GATE_TIMEOUT_SECONDS, ROOT, Bucket, RequestGate
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
@@ -76,7 +76,9 @@ def truncate_listing(store, request):
     ],
     ids=["throttling", "error_in_200", "corrupt_body", "dropped_response", "truncated_listing"],
 )
-def test_transient_fault_of_each_request_is_retried(cluster, store, bucket, fault):
+def test_transient_fault_of_each_request_is_retried(start_s3_cluster, store, bucket, fault):
+    cluster = start_s3_cluster(failure_timeout="10s")
+    cluster.put_bytes("data", RECORDS)
     cluster.run("export", "data", f"{ROOT}/night")
     attempt_counts = {}
 
@@ -204,6 +206,32 @@ def test_export_survives_a_failover(cluster, store, bucket, operation, name, has
     gate.open()
     assert_complete_export(bucket)
     assert store.objects == objects
+
+
+def test_resumed_worker_leaves_the_finished_export_alone(cluster, store, bucket):
+    gate = RequestGate(store, select_requests("upload_part"))
+    export = cluster.spawn(*EXPORT)
+    wait_until(lambda: cluster.count_threads("worker", 0, "task") and gate.held_requests, "worker 0 uploads")
+    cluster.pause("worker", 0)
+    gate.open()
+    export.wait()
+    objects = dict(store.objects)
+    cluster.resume("worker", 0)
+    wait_until(lambda: cluster.list_nodes()["worker-0"]["state"] == "up", "worker 0 is up")
+    wait_until(lambda: not cluster.count_threads("worker", 0, "task"), "worker 0 has no tasks")
+    assert store.objects == objects
+    assert_complete_export(bucket)
+
+
+def test_stalled_request_is_repeated(start_s3_cluster, store, bucket):
+    cluster = start_s3_cluster(failure_timeout="1s")
+    cluster.put_bytes("data", RECORDS)
+    counter = itertools.count()
+    gate = RequestGate(store, lambda request: select_requests("upload_part")(request) and next(counter) == 0)
+    cluster.run(*EXPORT, timeout_seconds=GATE_TIMEOUT_SECONDS / 2)
+    assert len(gate.held_requests) == 1
+    gate.open()
+    assert_complete_export(bucket)
 
 
 def test_others_write_for_a_worker_that_cannot_reach_the_store(start_s3_cluster, store, bucket):

@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from harness.object_store import ROOT, run_zstd
+from harness.parquet import needs_parquet, read_parquet
 from harness.program import BINARY, EXIT_INVALID_INPUT, EXIT_REFUSED, REPOSITORY
 from harness.records import assert_same_records, make_records, sort_records
 from harness.schemas import Column, parse_csv, write_schema
@@ -106,23 +107,37 @@ def test_export_is_imported_only_if_it_is_complete(cluster, bucket):
     import_objects(cluster, "exported", "--replace", "--expect-files", len(names) - 1)
 
 
-def test_nightly_script_of_the_manual_runs_from_bucket_to_bucket(cluster, bucket, tmp_path):
+def read_exported_rows(objects, output_format, directory):
+    if output_format != "parquet":
+        return [row for data in objects for row in parse_csv(data)[1:]]
+    paths = [directory / f"{index}.parquet" for index in range(len(objects))]
+    for path, data in zip(paths, objects):
+        path.write_bytes(data)
+    return [[card, str(amount)] for card, amount in read_parquet(*paths)["rows"]]
+
+
+@pytest.mark.parametrize(
+    "night, output_format",
+    [pytest.param("2027-01-08", "parquet", marks=needs_parquet), ("2027-01-09", "csv --compression zstd")],
+)
+def test_nightly_script_of_the_manual_runs_from_bucket_to_bucket(cluster, bucket, tmp_path, night, output_format):
     guide = (REPOSITORY / "docs" / "object-storage.md").read_text()
     script = re.search(r"## The nightly job.*?```sh\n(.*?)```", guide, re.DOTALL)[1]
     script = script.replace("--expect-files 1600", "--expect-files 8").replace("s3://results/", f"{ROOT}/results/")
+    script = script.replace("--format parquet", f"--format {output_format}")
     write_schema(tmp_path / "payments.toml", [Column("card", 0, 16), Column("amount", 16, 6, "packed", 2)])
     generator = random.Random(7)
     rows = [[f"4{generator.randrange(300):015}", f"{index}.25"] for index in range(8000)]
     for index in range(8):
         lines = ["card,amount", *(",".join(row) for row in rows[index * 1000:(index + 1) * 1000])]
-        bucket.put(f"2027-01-08/part-{index}.csv.gz", gzip.compress("\r\n".join(lines).encode()))
+        bucket.put(f"{night}/part-{index}.csv.gz", gzip.compress("\r\n".join(lines).encode()))
     (tmp_path / "pipesort").symlink_to(BINARY)
     environment = {**os.environ, "PIPESORT_CLUSTER": cluster.client_config, "PATH": tmp_path}
-    command = ["/bin/sh", "-c", script, "nightly-sort", "2027-01-08"]
+    command = ["/bin/sh", "-c", script, "nightly-sort", night]
     markers = []
     for _ in range(2):
         subprocess.run(command, env=environment, cwd=tmp_path, check=True)
-        markers.append(bucket.read_marker("results/2027-01-08"))
+        markers.append(bucket.read_marker(f"results/{night}"))
     assert markers[0] == markers[1]
-    tables = [parse_csv(data) for data in bucket.read_export("results/2027-01-08")]
-    assert [row for table in tables for row in table[1:]] == sorted(rows, key=lambda row: row[0])
+    exported_rows = read_exported_rows(bucket.read_export(f"results/{night}"), output_format, tmp_path)
+    assert exported_rows == sorted(rows, key=lambda row: row[0])

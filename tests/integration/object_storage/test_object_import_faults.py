@@ -22,7 +22,7 @@ def store_objects(store):
 
 
 def test_transient_faults_of_each_request_are_retried(start_s3_cluster, store):
-    cluster = start_s3_cluster()
+    cluster = start_s3_cluster(failure_timeout="10s")
     attempt_counts = {}
 
     def fail_first_attempts(request):
