@@ -88,7 +88,7 @@ void add_import_command(Context& context, Command root) {
   const Command command = context.add_client_command(
       root, "import", "Register files that lie on the workers' disks in place, or copy them with --parity",
       {"import input --glob 'tonight/part-*' --expect-files 1600 --parity",
-       "import input --glob '/mnt/nfs/*.dat' --shared"});
+       "import input --glob 's3://feeds/tonight/*.gz' --parity", "import input --glob '/mnt/nfs/*.dat' --shared"});
   const std::shared_ptr<JobArguments> arguments = declare_job(context, command);
   pb::ImportRequest& request = *arguments->request.mutable_import();
   set_job_action(context, command, arguments, add_new_dataset_options(command, request, "1"));
