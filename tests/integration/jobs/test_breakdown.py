@@ -109,6 +109,7 @@ def test_senders_behind_slow_links_wait_for_grants(start_cluster):
     )
 
 
+@pytest.mark.slow
 def test_loss_discards_a_round_and_a_failover_keeps_that_record(start_cluster):
     cluster = start_cluster(nodes=3, disks=1, coordinators=2, disk_bandwidth="1GB/s", failure_timeout="3s")
     start_slow_sort(cluster, replica_count=2)

@@ -183,6 +183,7 @@ NEEDS_CONFIRMATION = pytest.mark.xfail(strict=True, raises=JobFailedError, reaso
 
 
 @pytest.mark.xfail(strict=True, raises=JobFailedError, reason="each encoding needs the worker while it is up")
+@pytest.mark.slow
 def test_sort_with_parity_on_three_workers_survives_a_lasting_thread_limit(start_cluster):
     cluster, _ = start_sort_with_thread_limit(start_cluster, "--parity")
     cluster.throttle_workers("1GB/s")
