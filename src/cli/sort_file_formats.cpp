@@ -45,7 +45,7 @@ void SortFileFormats::prepare_inputs(pb::Schema& schema, record::KeyFieldMessage
     }
     record::CsvRowFormat format = record::infer_csv_row_format(inputs, key, stop);
     for (const std::string& name : format.mixed_columns)
-      spdlog::warn("column_sorted_as_text column={} reason=\"some of its values are not numbers\"",
+      spdlog::warn("mixed_key_column column={} reason=\"its numbers sort before its other values\"",
                    quote_log_value(name));
     key = std::move(format.key);
     schema.set_record_size(format.mapping->record_size);

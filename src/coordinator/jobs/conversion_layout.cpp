@@ -1,7 +1,7 @@
 #include "coordinator/jobs/conversion_layout.h"
 
 #include <algorithm>
-#include <numeric>
+#include <functional>
 #include <set>
 
 #include "coordinator/tasks/job_support.h"
@@ -108,8 +108,9 @@ class BatchPlacer {
     write_loads_[index] += load;
     // Few stripes reach only the first files.
     std::vector<std::uint32_t> disk_indexes = nodes_[index].disk_indexes;
-    std::ranges::rotate(disk_indexes,
-                        disk_indexes.begin() + static_cast<std::ptrdiff_t>(rotations_[index]++ % disk_indexes.size()));
+    std::rotate(disk_indexes.begin(),
+                disk_indexes.begin() + static_cast<std::ptrdiff_t>(rotations_[index]++ % disk_indexes.size()),
+                disk_indexes.end());
     for (const std::uint32_t disk_index : disk_indexes) add_file(segment, {index, disk_index});
     return true;
   }
@@ -263,7 +264,8 @@ double place_conversion_batches(std::span<ConversionBatch*> batches, const std::
     }
   }
   // Spare segments come last, and count with their whole size, so that they are spread too.
-  std::ranges::stable_partition(spread_segments, &ConversionSegment::expected_record_count);
+  std::stable_partition(spread_segments.begin(), spread_segments.end(),
+                        std::mem_fn(&ConversionSegment::expected_record_count));
   placer.spread_segments(spread_segments);
   return spread_count / std::max(record_count, 1.0);
 }

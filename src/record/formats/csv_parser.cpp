@@ -30,8 +30,8 @@ const char* find_delimiter(const char* position, const char* end, char delimiter
 // The base of the rules that depend on the parser's state.
 template <typename Rule>
 struct StateRule {
-  using rule_t = Rule;
-  using subs_t = empty_list;
+  using rule_t = Rule;        // NOLINT(readability-identifier-naming): PEGTL's name.
+  using subs_t = empty_list;  // NOLINT(readability-identifier-naming): the same.
 
   template <apply_mode, rewind_mode, template <typename...> class, template <typename...> class>
   static bool match(Input& input, CsvParser& parser) {

@@ -68,8 +68,8 @@ std::uint32_t classify_cell(std::string_view cell, char separator, std::string& 
 }
 
 // Throws InvalidInputError if the numbers are ambiguous.
-bool is_numeric_column(const std::string& name, std::uint32_t kinds) {
-  if ((kinds & (kHasText | kHasLeadingZero)) != 0) return false;
+bool has_sortable_numbers(const std::string& name, std::uint32_t kinds) {
+  if ((kinds & (kHasNumber | kHasLeadingZero)) != kHasNumber) return false;
   if ((kinds & (kHasAmbiguousPoint | kHasDecimalPoint)) != kHasAmbiguousPoint &&
       (kinds & (kHasAmbiguousComma | kHasDecimalComma)) != kHasAmbiguousComma) {
     return true;
@@ -130,22 +130,32 @@ std::vector<CellSummary> summarize_rows(std::vector<InputSource> inputs, const s
   return maximums;
 }
 
+// The fields of a key column. Each cell fills one of them, and leaves the other one empty. A length of zero means none.
+struct KeyColumn {
+  KeyField text;
+  KeyField number;
+};
+
 // Rows have at most `row_field.length` bytes, and their size follows.
-CsvRowEncoder create_row_encoder(std::vector<std::size_t> indexes, char separator, std::vector<KeyField> key,
-                                 KeyField row_field) {
+CsvRowEncoder create_row_encoder(const std::vector<std::size_t>& indexes, char separator,
+                                 const std::vector<KeyColumn>& columns, KeyField row_field) {
   return [=](const CsvRow& row, bool /*is_ascii*/, std::byte* record) {
-    const auto write_field = [&](const KeyField& field, std::string_view value, std::size_t column) {
-      if (value.size() > field.length) throw CsvCellError(column, "has changed since the first pass");
+    const auto write_field = [&](const KeyField& field, std::string_view value, std::size_t column_index) {
+      if (value.size() > field.length) throw CsvCellError(column_index, "has changed since the first pass");
       char* const end = std::ranges::copy(value, reinterpret_cast<char*>(record) + field.offset).out;
       std::memset(end, field.is_text() ? 0 : ' ', field.length - value.size());
     };
     std::string buffer;
-    for (std::size_t index = 0; index < key.size(); ++index) {
-      const std::string_view cell = row.cells[indexes[index]];
+    for (std::size_t rank = 0; rank < columns.size(); ++rank) {
+      const auto& [text, number] = columns[rank];
+      const std::string_view cell = row.cells[indexes[rank]];
+      const bool is_text =
+          text.length > 0 && (number.length == 0 || classify_cell(cell, separator, buffer) == kHasText);
+      write_field(text, is_text ? cell : "", indexes[rank]);
       // A blank cell may be longer than any number.
-      const std::string_view number = cell.substr(0, kMaxDecimalFieldLength);
-      write_field(key[index], key[index].is_text() ? cell : convert_decimal_comma(number, separator, buffer),
-                  indexes[index]);
+      write_field(number,
+                  is_text ? "" : convert_decimal_comma(cell.substr(0, kMaxDecimalFieldLength), separator, buffer),
+                  indexes[rank]);
     }
     write_field(row_field, row.text, 0);
     const auto size = static_cast<RowSize>(row.text.size());
@@ -190,19 +200,25 @@ CsvRowFormat infer_csv_row_format(std::vector<InputSource> inputs, const KeyFiel
   for (const pb::KeyField& field : key) names.push_back(field.name());
   const auto finder = std::make_shared<KeyColumnFinder>(names);
   const std::vector<CellSummary> summaries = summarize_rows(std::move(inputs), finder, stop);
-  CsvRowFormat format{key};
+  CsvRowFormat format;
   KeyField row_field{.length = summaries.back().size};
+  std::vector<KeyColumn> columns(key.size());
   for (int index = 0; index < key.size(); ++index) {
-    pb::KeyField& field = format.key[index];
-    const bool is_numeric = is_numeric_column(field.name(), summaries[index].kinds);
-    if ((~summaries[index].kinds & (kHasText | kHasNumber)) == 0) format.mixed_columns.push_back(field.name());
-    field.clear_name();
-    field.set_offset(row_field.offset);
-    field.set_length(is_numeric ? std::min<std::size_t>(summaries[index].size, kMaxDecimalFieldLength)
-                                : summaries[index].size);
-    field.set_type(is_numeric ? pb::KeyField::decimal : pb::KeyField::bytes);
-    field.set_blanks_first(is_numeric);
-    row_field.offset += field.length();
+    const auto add_field = [&](KeyType type, std::size_t length) {
+      pb::KeyField& field = *format.key.Add();
+      field.set_offset(std::exchange(row_field.offset, row_field.offset + length));
+      field.set_length(length);
+      field.set_type(type);
+      field.set_descending(key[index].descending());
+      field.set_blanks_first(type == pb::KeyField::decimal);
+      return convert_key_field(field);
+    };
+    const auto [size, kinds] = summaries[index];
+    const bool has_numbers = has_sortable_numbers(names[index], kinds);
+    if (!has_numbers || (kinds & kHasText) != 0) columns[index].text = add_field(pb::KeyField::bytes, size);
+    if (has_numbers)
+      columns[index].number = add_field(pb::KeyField::decimal, std::min<std::size_t>(size, kMaxDecimalFieldLength));
+    if (has_numbers && (kinds & kHasText) != 0) format.mixed_columns.push_back(names[index]);
   }
   const std::size_t record_size = row_field.offset + row_field.length + sizeof(RowSize);
   if (record_size > kMaxRecordSize) {
@@ -210,8 +226,8 @@ CsvRowFormat infer_csv_row_format(std::vector<InputSource> inputs, const KeyFiel
         "the longest row and the longest values of the key columns have {} bytes, expected at most {}", record_size,
         kMaxRecordSize);
   }
-  const auto create_encoder = [finder, fields = convert_key_fields(format.key), row_field](const CsvHeader& header) {
-    return create_row_encoder(finder->match_header(header), header.dialect.separator, fields, row_field);
+  const auto create_encoder = [finder, columns, row_field](const CsvHeader& header) {
+    return create_row_encoder(finder->match_header(header), header.dialect.separator, columns, row_field);
   };
   format.mapping = std::make_shared<CsvMapping>(CsvMapping{record_size, names, create_encoder});
   format.create_sink = [header = finder->get_first_header().text, row_field](ByteSink write_bytes) {

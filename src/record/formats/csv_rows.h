@@ -14,9 +14,9 @@ namespace pipesort::record {
 // Records that hold whole rows of CSV files without a schema, so that a sort changes only their order. Each has the key
 // columns, and then the row as it is written.
 struct CsvRowFormat {
-  // A column is of the type decimal if all of its values are empty or numbers without leading zeros, and else of bytes.
+  // Numbers sort by their value and before text, unless one in their column has a leading zero.
   KeyFieldMessages key;
-  // The key columns that are text although some of their values are numbers.
+  // The key columns that have both.
   std::vector<std::string> mixed_columns;
   std::shared_ptr<const CsvMapping> mapping;
   // Returns a sink that writes the header of the first file, and then the rows, with the line break of that header.

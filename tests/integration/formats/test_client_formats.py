@@ -128,7 +128,7 @@ def test_sort_file_sorts_csv_by_named_columns(tmp_path, has_schema):
     "rows, expected_order",
     [
         (['"10";x', "9,5;\xe9", ";x", "-3; y "], [2, 3, 1, 0]),
-        (["10;x", "9;x", "n/a;x"], [0, 1, 2]),
+        (["n/a;x", "10;x", "9;x", "?;x"], [2, 1, 3, 0]),
         (["7;x", "010;x", "07;x"], [1, 2, 0]),
         (["1,250;x", "1,1;x"], [1, 0]),
     ],
@@ -136,7 +136,7 @@ def test_sort_file_sorts_csv_by_named_columns(tmp_path, has_schema):
 def test_csv_without_a_schema_keeps_its_rows_as_they_are(tmp_path, rows, expected_order):
     result = sort_csv(tmp_path, "\r\n".join(["id;note", *rows]).encode("cp1252"), "--key", "id")
     assert result.stdout.decode("cp1252").split("\r\n") == ["id;note", *[rows[index] for index in expected_order], ""]
-    assert ("column_sorted_as_text" in result.stderr) == ("n/a;x" in rows)
+    assert ("mixed_key_column" in result.stderr) == ("n/a;x" in rows)
 
 
 @pytest.mark.parametrize(

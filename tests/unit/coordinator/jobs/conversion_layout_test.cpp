@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "util/error.h"
+
 namespace pipesort::coordinator {
 namespace {
 

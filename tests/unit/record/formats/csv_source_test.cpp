@@ -186,7 +186,7 @@ TEST(CsvSourceTest, RandomRecordsSurviveARoundTripThroughManyChunks) {
     std::size_t line_count = std::ranges::count(text, '\n');
     for (std::size_t index = 0; index < text.size(); ++index)
       line_count += text[index] == '\r' && text[index + 1] != '\n' ? 1 : 0;
-    EXPECT_THAT(read_csv(schema, text + "a,x,1,1,000000,\n" + text, thread_count),
+    EXPECT_THAT(read_csv(schema, fmt::format("{0}a,x,1,1,000000,\n{0}", text), thread_count),
                 testing::StartsWith(fmt::format("x: line {}, column 2 ", line_count + 1)));
   }
 }
