@@ -44,3 +44,24 @@ own counts guard it.
 
 ## Measured
 
+[The manual](../docs/performance.md#filters-and-totals) has the current figures. Under emulated disks, on a machine with a load of
+90 to 130, a tenth took 1.14 reads and totals 1.09. Further runs, two each:
+
+| `query_benchmark.py` | One read, s | A tenth | Totals |
+| --- | --- | --- | --- |
+| `thousand --nodes 3 --input-mb 800`, which is long enough to be planned again | 40 | 1.18, 1.18 | 1.09, 1.09 |
+| `ratio --nodes 8 --input-mb 210 --parity` | 10.5 | 1.36, 1.35 | 1.24, 1.26 |
+
+The second row misses the aim of 1.3 for a tenth. Beyond the read and the output, a sort has about 2 s that do not shrink with its
+input. In the same runs, an erasure from a sorted input took 2.54 reads, where one read and one write with parity are 2.33.
+
+A new plan samples again. It could reuse the first sample, as recovery rounds do. That was not tried.
+
+`sort-file` on tmpfs stays far from 1.3 reads: a tenth takes at least twice what `dd` does, and totals five times. A third to a half
+of that CPU time went to the first touch of memory on this virtual machine, so the chunks of a filter now have at most 2 MiB. With 8
+threads, each has its own table of all 100,000 merchants, and 800,000 partial totals are sorted. DuckDB reads only two columns for
+the totals, and is as fast. Under this load, neither the gain of the smaller chunks nor that of the single pass of CRCs could be
+told from the noise, and nor could a filter that keeps all from none. Omitting keys costs a fifth where two threads are the limit.
+
+The workers parse the omitted keys when a round starts, and the coordinator once at the end, on its event loop. That takes 2 to 3 µs
+for each key, which with the copy for every worker is the reason for the limit of 4 MiB.
