@@ -1,15 +1,48 @@
 #include "coordinator/leader/input_repair_trigger.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "coordinator/tasks/needed_workers.h"
 #include "coordinator/tasks/worker_selection.h"
+#include "plan/node_model.h"
+#include "storage/files/manifest_layout.h"
 #include "util/random_id.h"
 
 namespace pipesort::coordinator {
 namespace {
 
 constexpr std::string_view kInputRepairIdPrefix = "input-repair-";
+
+// Returns the time until the lost files are back. The replicas of a partition may all go to one worker, and all
+// workers share the reads of a rebuild.
+double predict_restoration_seconds(const pb::Manifest& manifest, const WorkerMap& workers) {
+  std::vector<double> rates;
+  for (const WorkerInfo* worker : list_writable_workers(workers)) {
+    if (!worker->hardware.disks().empty()) rates.push_back(plan::get_nominal_rate(worker->hardware));
+  }
+  const double total_rate = std::reduce(rates.begin(), rates.end());
+  if (total_rate == 0) return 0;
+  double lost_bytes = 0;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      const auto is_lost = [&](const pb::Replica& replica) { return !is_replica_usable(workers, file.id(), replica); };
+      if (std::ranges::any_of(file.replicas(), is_lost))
+        lost_bytes += static_cast<double>(storage::get_stored_size(file, manifest.header().record_size()));
+    }
+  }
+  const auto& groups = manifest.parity_groups();
+  const int factor = groups.empty() ? static_cast<int>(rates.size()) : groups.begin()->columns_size() + 1;
+  return lost_bytes * factor / total_rate;
+}
+
+// A sort that ends before the lost files could be back is safer if it goes on.
+bool outlasts_restoration(const JobRunner& sort, const std::vector<DatasetPin>& inputs) {
+  double seconds = 0;
+  for (const DatasetPin& input : inputs)
+    seconds += predict_restoration_seconds(*input->get_manifest(), sort.get_workers());
+  return sort.get_status().remaining_seconds() > seconds;
+}
 
 }  // namespace
 
@@ -49,15 +82,21 @@ JobRunner* InputRepairTrigger::find_repair(const std::vector<DatasetPin>& inputs
   return nullptr;
 }
 
+// The sort starts its round before the next request, also if the repair has been unable to start.
+void InputRepairTrigger::check_loan(JobRunner& sort) {
+  const auto borrower = std::ranges::find_if(queue_.get_jobs(), [&](const auto& entry) {
+    return sort.is_lending_budget_to(*entry.second) && entry.second->has_main_pool();
+  });
+  if (borrower == queue_.get_jobs().end()) return sort.set_borrower("");
+  if (borrower->second->get_record().status().phase() != "index") return;
+  borrower->second->request_requeue("repair_interrupted", "only key indexes are left, which the sort does not need");
+  sort.set_borrower("");
+  // This releases the repair's tasks before the sort starts its own.
+  queue_.schedule_jobs();
+}
+
 void InputRepairTrigger::check_sort(JobRunner& sort) {
-  if (sort.is_lending_budget()) {
-    const auto has_loan = [&](const auto& entry) {
-      return sort.is_lending_budget_to(*entry.second) && entry.second->has_main_pool();
-    };
-    // The sort starts its round before the next request, also if the repair has been unable to start.
-    if (std::ranges::none_of(queue_.get_jobs(), has_loan)) sort.set_borrower("");
-    return;
-  }
+  if (sort.is_lending_budget()) return check_loan(sort);
   sort.set_borrower("");
   const std::vector<DatasetPin> inputs = list_degraded_inputs(sort);
   if (inputs.empty()) {
@@ -67,9 +106,10 @@ void InputRepairTrigger::check_sort(JobRunner& sort) {
   const bool is_urgent = std::ranges::any_of(
       inputs, [this](const DatasetPin& input) { return input->get_condition(cluster_.membership).tolerance == 0; });
   const std::size_t reserve_bytes = find_common_reserve_bytes(cluster_.membership.get_workers());
-  if (!is_urgent && reserve_bytes == 0) return;
   JobRunner* repair = find_repair(inputs);
-  if (repair == nullptr) repair = submit_repair(sort, inputs);
+  // The forecast of a truncated round is only a lower bound, so the decision is not repeated.
+  if (repair == nullptr && (reserve_bytes > 0 || (is_urgent && outlasts_restoration(sort, inputs))))
+    repair = submit_repair(sort, inputs);
   if (repair == nullptr || !is_urgent || !repair->is_waiting_for_budget()) return;
   interrupt_other_repair(inputs, repair->get_request().priority());
   if (!repair->get_reserve_demand(reserve_bytes)) sort.set_borrower(repair->get_job_id());

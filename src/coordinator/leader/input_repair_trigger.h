@@ -13,8 +13,8 @@ bool is_input_repair(const JobRunner& job);
 
 // Submits a repair without the repair delay, and at the sort's priority, when the input of a long sort loses a worker
 // or a disk. That repair runs beside the sort in the memory reserve. Where it cannot, it would stop the sort for as
-// long as it takes, so it is submitted only once the input would not survive a further loss. The sort then lends it the
-// main pool before its next round.
+// long as it takes, so it is submitted only once the input would not survive a further loss, and the sort has more left
+// to do than the repair. The sort then lends it the main pool before its next round.
 class InputRepairTrigger {
  public:
   InputRepairTrigger(const ClusterState& cluster, JobQueue& queue) : cluster_(cluster), queue_(queue) {}
@@ -27,6 +27,8 @@ class InputRepairTrigger {
   // Returns null if no input repair is unfinished for one of `inputs`.
   JobRunner* find_repair(const std::vector<DatasetPin>& inputs) const;
   void check_sort(JobRunner& sort);
+  // Ends the loan of a sort that no longer has to wait.
+  void check_loan(JobRunner& sort);
   JobRunner* submit_repair(const JobRunner& sort, const std::vector<DatasetPin>& inputs);
   // Requeues a running repair below `priority` that is busy with other datasets than `inputs`.
   void interrupt_other_repair(const std::vector<DatasetPin>& inputs, std::int32_t priority);

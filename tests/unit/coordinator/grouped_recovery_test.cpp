@@ -17,7 +17,8 @@ class GroupedRecoveryTest : public ClusterTest {
     ASSERT_EQ(cluster_.run_job(generate).state(), pb::JobStatus::succeeded);
     pb::JobRequest request = make_sort_request("sort", "input", "output");
     request.set_priority(3);
-    request.mutable_sort()->set_parity(true);
+    // The merge then takes longer than a rebuild of the input.
+    request.mutable_sort()->set_replica_count(4);
     request.mutable_sort()->set_exchange_route(pb::ExchangeRoute::grouped);
     get_leader().submit_job(request);
     cluster_.run_until("the merge starts", [&] { return get_leader().get_job_status("sort").phase() == "merge"; });
@@ -74,6 +75,21 @@ TEST_F(GroupedRecoveryTest, RepairsOfTheInputLetTheSortOutlastFourLosses) {
     EXPECT_EQ(repair.state(), pb::JobStatus::succeeded) << repair.error().message();
     EXPECT_EQ(repair.request().priority(), 3);
   }
+}
+
+TEST_F(GroupedRecoveryTest, SortThatEndsSoonerThanTheRepairDoesNotWaitForIt) {
+  // The worker that is lost then has a replica of all input.
+  for (std::size_t index = 2; index < kGroupedWorkerCount; ++index) cluster_.stop_worker(index);
+  cluster_.run_for(2 * kFailureTimeoutSeconds);
+  generate_input(2);
+  for (std::size_t index = 2; index < kGroupedWorkerCount; ++index) cluster_.restart_worker(index);
+  cluster_.run_for(kFailureTimeoutSeconds);
+  pb::JobRequest request = make_sort_request("sort", "input", "output");
+  request.mutable_sort()->set_exchange_route(pb::ExchangeRoute::grouped);
+  get_leader().submit_job(request);
+  cluster_.run_until("the merge starts", [&] { return get_leader().get_job_status("sort").phase() == "merge"; });
+  lose_workers({0});
+  EXPECT_EQ(get_counter(expect_success(), "input_repair_wait"), 0);
 }
 
 TEST_F(GroupedRecoveryTest, BucketsOutlastTheRepairOfTheInput) {
