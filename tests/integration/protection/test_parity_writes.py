@@ -229,7 +229,8 @@ def test_failover_in_the_merge_keeps_the_parity(cluster):
 
 def test_offloaded_output_is_protected_without_encoding_it_again(cluster):
     start_sort_until_merge(cluster)
-    cluster.throttle_workers("100kB/s", [FAULTY_INDEX])
+    # Below an eighth of the rate of the others, the worker would leave the round.
+    cluster.throttle_workers("250kB/s", [FAULTY_INDEX])
     cluster.wait_for_status(JOB_ID, lambda status: "output_offloaded" in status["counters"], "output is offloaded")
     cluster.throttle_workers(SLOW_BANDWIDTH, [FAULTY_INDEX])
     assert "parity_encoded" not in finish_sort(cluster)
