@@ -60,7 +60,11 @@ does not know.
 
 `plan` says that 100 TB on 400 machines need 9 cores, by a tolerance of 5%. With 8 it projects 9m 16s instead of 8m 09s. That is not confirmed. Two workers
 with 8 threads and disks of 200 MB/s got less than one core each on the loaded machine, so they left their buckets plain, and took 59 s instead of the predicted 11.
+Incompressible records took 53 s instead of 28.
 They used 10.4 ns of CPU for each byte. With 2.1 more for the buckets, 250 GB in 556 s would keep 5.6 cores busy.
+
+Four workers with one thread, disks of 5 MB/s, 420 MB of memory and 1.2 GB of `transactions` each took 77.3 s with groups and one copy, against 75.3 s predicted.
+They used 19.6 ns of CPU for each byte, without TLS. At a fortieth of the rates, 100 TB in nine minutes would thus take a quarter of a core.
 
 ## Lookups
 
