@@ -45,7 +45,7 @@ def time_job(cluster: LocalCluster, store: MockStore, limit_seconds: float, *arg
         "job": arguments[0],
         "seconds": round(seconds, 2),
         "limit_seconds": round(limit_seconds, 2),
-        "ratio": round(seconds / limit_seconds, 2),
+        "ratio": round(seconds / limit_seconds, 2) if limit_seconds else None,
         "request_count": len(store.history),
         "peak_rss_mb": round(get_peak_rss_mb(cluster)),
         "phases": {name: round(value, 2) for name, value in status["phases"].items()},

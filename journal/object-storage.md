@@ -57,6 +57,10 @@ docs/object-storage.md has the current figures, which are 1.04 to 1.17 times the
 | --- | --- | --- |
 | The first exports | The step seal took 2.5 s | The mock joined the parts under its lock. It now joins them at the first read |
 | Disks of 20 MB/s, and a limit of 3.75 s for the export and 7.5 s for the import | 1.5 to 1.7 and 1.25 to 1.5 times the limit, in one run | The steps around the transfer, and streams whose buffers hold most of so small an input, so that reading and sending hardly overlap |
-| The export of a sort's output with two replicas | 1.44 to 1.47 times the limit | The guess was 16 readers that seek. But `verify` of the same dataset took 6.5 s against the export's 6.7 s for its parts, so the cause lies in the reading of striped partitions, which both share. It was not found |
+| The export of a sort's output with two replicas | 1.44 to 1.58 times the mean disk's time | The guess was 16 readers that seek. But the sort had left 57 to 98 MB on the disks. The export took 5.9 s, which is 1.2 times the fullest disk's 4.9 s, and `verify` 5.0 s |
+| 32 workers with a limit of 1.7 s and 1.5 s | 4.9 s and 3.5 s, in one run | Not separated from the mock, which is one Python process and had to move 600 MB/s |
 
 A first write to a new SeaweedFS takes 15 to 19 s, because its master waits for volume servers. The workers' stall timeout of 30 s covers that.
+
+40,000 objects of 2 kB with 50 ms for each request took 42 s on four workers with 256 MiB, at a peak of 67 MB each. That is about 50 requests at a
+time. Whether the workers or the mock set that number is open.
