@@ -8,8 +8,8 @@ on a 32-core machine with a load of 80 to 600. Each figure is one verified run. 
 | The sample of a recovery round, after a loss in a merge into a history | 13.0 s | 2.7, 2.6 s | | [One sample for each sort](#the-sample) |
 | X4, `hung-disk@40` and `restart:worker=5@44` | 183.8, 183.0 s | 144.0 s | | [Closing the run store's pool](#a-hung-disk) |
 | `--record-size 1048576` | 101.3 s | 79.8, 79.8 s | 75 s | [Key windows](#records-of-1-mib) |
-| `--history 0.99 --fault destroy@35` | 135.9 s | 125.1 s; 111.8 s with parity sent beside the next round | 95 s | [Tallies that outlast a round](#a-history-loses-a-machine) |
-| One group has all records | 254.8 s, 16 predicted | 124.3 s; then 104.7 s, 122 predicted | 125 s | [A new plan](#one-large-group) |
+| `--history 0.99 --fault destroy@35` | 135.9 s | 125.1 s; 111.8, 111.3 s with parity sent beside the next round | 95 s | [Tallies that outlast a round](#a-history-loses-a-machine) |
+| One group has all records | 254.8 s, 16 predicted | 124.3 s; then 104.7, 105.7 s, 122 predicted | 125 s | [A new plan](#one-large-group) |
 | `--history 0.9999` | 49.3 s | 49.4 s, 1.10 x the limit | 1.2 x | [Kept partitions](#kept-partitions) |
 | `--history 0.9`, new keys above the old | 60.7 s | 52.7 s | | The same |
 | 25,600 files of 5 kB on 8 workers | 20.1 s, 7.7 predicted | 16.5 s, 14.1 predicted | | [Smaller blocks](#small-files) |
