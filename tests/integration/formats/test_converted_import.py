@@ -124,6 +124,12 @@ def test_large_csv_file_is_divided_only_between_rows(cluster, tmp_path, shops):
     assert f'a.csv: line {line_number}, column 1 ("id") is out of range' in result.parse_json()["error"]["message"]
 
 
+def test_files_without_records_give_an_empty_dataset(cluster, tmp_path):
+    cluster.write_import_file(1, 0, "empty.csv.gz", compress_file("gz", format_payments([])))
+    import_feeds(cluster, "empty.*", "--schema", write_payment_schema(tmp_path))
+    assert cluster.get_bytes("input") == b""
+
+
 def test_mirrors_are_compared_by_their_records(cluster):
     data = gzip.compress(RECORDS[:200], 0)
     for node_index in range(3):
