@@ -32,6 +32,8 @@ class ExampleDeployment:
         text = (REPOSITORY / "packaging" / "config" / file_name).read_text() + extra_text
         text = text.replace("quota-backend-bytes: 8589934592", f"quota-backend-bytes: {ETCD_QUOTA_BYTES}")
         text = re.sub(r"(?m)^((?:name|\S*advertise\S*):.*)sort1", rf"\1{host_name}", text)
+        # This deployment has no object store.
+        text = re.sub(r"(?m)^#s3_endpoint .*$", "", text)
         text = re.sub(r"(\w+)\.example\.com", lambda match: self.addresses[match.group(1)], text)
         text = text.replace("0.0.0.0", self.addresses[host_name]).replace("56GB", "256MiB")
         text = text.replace("/etc/pipesort", str(self.directory)).replace("/var/lib/pipesort", str(host_directory))
