@@ -70,3 +70,5 @@ uplinks, although half of its traffic stays in the rack, so a link at a quarter 
 - Moved ranges still cost reads: 64 s instead of 53 for the merge of 16 workers, after one had given up half of its range. A member that keeps the stored steps gains nothing from fewer
   buckets, so only the first choice of the ranges balances for free.
 - A link or processor with more than two thirds of the needed rate still paces its group.
+- With all of these changes, a night of 64 workers in 8 racks (`--seed 2`) took 146 s, against 92 predicted for a healthy one. One group ended 24 s late, because it waited for the buckets on the
+  disk that had slowed down, which its holder priced below their replacement. That price falls with the size of the group, but no night with groups of 50 and racks has run.
