@@ -272,7 +272,8 @@ def click_timeline_row(browser, row_fraction):
 
 def test_timeline_shows_each_worker_of_a_sort_and_its_lost_round(browser, start_cluster):
     cluster = start_cluster(nodes=4, disks=1, disk_bandwidth="1GB/s", failure_timeout="3s")
-    cluster.run("generate", "input", "--records", 1_000_000, "--replicas", 2, "--job-id", "generate")
+    # With two replicas, the second round would wait for the repair of its input.
+    cluster.run("generate", "input", "--records", 1_000_000, "--replicas", 3, "--job-id", "generate")
     cluster.throttle_workers("300kB/s")
     cluster.run("sort", "input", "output", "--job-id", "sort", "--detach")
     open_page(browser, cluster)
