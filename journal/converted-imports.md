@@ -32,7 +32,7 @@ which also gives the line number.
 
 - The sample of CSV read several chunks ahead on its threads, and estimated 55% of the records. It now has one thread, and
   takes its counts just before the decoder fetches more.
-- With an estimate 32,000 times too high, the segments stayed that large after the count, and one disk was to take all.
+- With an estimate thousands of times too high, the segments stayed that large after the count, and one disk was to take all.
 - Segments of one size gave a single huge file 384 small files on 6 workers, whose partial units made the parity 0.79 of
   the data, and the import 21.7 s. Spread segments are now 16 times larger: 0.52 of at least 0.5, and 18.3 s.
 - Leaving out disks that are 1.5 times slower left out healthy ones, whose rates after a pause are noise. The limit is 3.
