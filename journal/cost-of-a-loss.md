@@ -71,7 +71,7 @@ Emulated disks and links, an `-O1` build on a machine with a load of 60 to 570 o
 | A large rebuild is spread | The same runs | | | The rebuild took 7 s instead of 12 |
 | Repair of the input | 50 workers, destroyed at 15, 105, 195 and 285 s | The third loss stops the job | 418 | The sort waited twice, for 129 s in all |
 
-With these changes, a machine destroyed at 30 s gave 201 s. One destroyed at 185 s, after its result, gave 218 s, with 15 s of rebuilding and 6 s of encoding.
+With these changes, a disk that hangs at 140 s gave 202 s, and a machine destroyed at 30 s gave 201 s. One destroyed at 185 s, after its result, gave 218 s, with 15 s of rebuilding and 6 s of encoding.
 
 **The uplinks need no grants for parity.** With `--nodes 64 --racks 8 --input-mb 100 --memory-mb 220 --disk-mb 1.393`, where the disks have time to spare, they were 99% full in the distribution and 97% in the
 merge. The merges ended between 67.5 and 71.4 s, and the sort took 1.14 times its limit. The emulated uplinks drop no packets, so this does not show how TCP shares a real one. With `--input-mb 117 --memory-mb 90`
