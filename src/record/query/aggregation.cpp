@@ -54,8 +54,7 @@ Aggregation::Aggregation(const pb::RecordFilter& message, const pb::Schema& sche
   }
   validate_record_size(output_schema_.record_size());
   validate_schema(output_schema_);
-  if (std::ranges::any_of(input_key_, has_several_spellings))
-    key_format_.emplace(output_schema_.record_size(), output_key_);
+  if (std::ranges::any_of(input_key_, has_several_spellings)) key_format_.emplace(key_length_, output_key_);
 }
 
 void Aggregation::add_key_field(const pb::Schema& schema, pb::KeyField field) {

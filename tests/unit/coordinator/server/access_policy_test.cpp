@@ -4,6 +4,8 @@
 
 #include "proto/access.pb.h"
 
+#include "coordinator/core/literals.h"
+
 namespace pipesort::coordinator {
 namespace {
 
@@ -31,11 +33,16 @@ TEST(AccessPolicyTest, RouteWithoutAPolicyIsForAdministratorsAndIsAudited) {
 // Keys are the only values that the API gives as bytes.
 TEST(AccessPolicyTest, DocumentsOfAMonitorHaveNoFieldForAKey) {
   EXPECT_THAT(list_bytes_fields(*pb::Manifest::descriptor()), testing::Contains("pipesort.pb.Partition.first_key"));
-  for (const Descriptor* document :
-       {pb::JobList::descriptor(), pb::NodeList::descriptor(), pb::DatasetList::descriptor(),
-        pb::Prediction::descriptor(), pb::CoordinatorList::descriptor()}) {
+  for (const Descriptor* document : {pb::NodeList::descriptor(), pb::DatasetList::descriptor(),
+                                     pb::Prediction::descriptor(), pb::CoordinatorList::descriptor()}) {
     EXPECT_THAT(list_bytes_fields(*document), testing::IsEmpty());
   }
+  // A job's status repeats its request. The coordinator passes each through hide_literals().
+  EXPECT_THAT(list_bytes_fields(*pb::JobList::descriptor()),
+              testing::ElementsAre("pipesort.pb.RecordFilter.omitted_keys"));
+  pb::JobStatus status;
+  status.mutable_request()->mutable_sort()->mutable_filter()->set_omitted_keys("4111111111111111");
+  EXPECT_THAT(hide_literals(status).request().sort().filter().omitted_keys(), testing::IsEmpty());
 }
 
 }  // namespace
