@@ -15,12 +15,24 @@ called the accumulator.
 
 - [merge-groups](merge-groups.md): Slices, holders and buckets, which limit what a fault costs.
 - [exchange-choice](exchange-choice.md): When the planner uses merge groups.
+- [groups-instead-of-two-hops](groups-instead-of-two-hops.md): 1,000 workers with groups, and why the early spill stays.
+- [cost-of-a-loss](cost-of-a-loss.md): Encoding beside the merge, and repairing a running sort's input.
+- [late-members](late-members.md): Slow, late and joining workers, and the ordinary night on one machine.
 - [disk-slowdowns-in-groups](disk-slowdowns-in-groups.md): Ending a round for disks that have slowed down.
 
 ## Compression
 
 - [byte-addressing](byte-addressing.md): Why only compressed files state their size, and the two layers of readers.
 - [compressed-datasets](compressed-datasets.md): The codec, the frame format, and when the exchange compresses.
+- [compressed-buckets](compressed-buckets.md): Compression in merge groups and in the planner.
+
+## Files, objects and queries
+
+- [csv-and-compressed-files](csv-and-compressed-files.md): The sources and sinks for gzip, zstd and CSV.
+- [converted-imports](converted-imports.md): Importing files whose record count is unknown.
+- [object-storage](object-storage.md): The S3 client, and exports that become visible at once.
+- [parquet-output](parquet-output.md): The helper program, and when a file may declare its order.
+- [filtered-sorts](filtered-sorts.md): Filters and sums in the cluster's sort, and their proof.
 
 ## Rereading and merging
 
@@ -36,6 +48,7 @@ called the accumulator.
 ## Sampling and ranges
 
 - [sampling-and-balance](sampling-and-balance.md): How much to sample, and how ranges are sized.
+- [sample-cost-and-hard-cases](sample-cost-and-hard-cases.md): One sample for each sort, large records, one large group and small files.
 - [sampling-ordered-runs](sampling-ordered-runs.md): Sampling input that consists of ascending sequences.
 
 ## Runs and CPU time
@@ -100,7 +113,7 @@ called the accumulator.
 - [fair-grants](fair-grants.md): The order of grants that makes senders behind full uplinks finish together.
 - [own-pages](own-pages.md): Passing a member's pages to itself without a copy.
 - [thread-count](thread-count.md): Halving a worker's threads, and surviving the thread limit.
-- [two-hop-exchange](two-hop-exchange.md): Relays for large clusters of small workers. **Partly removed.** Its recovery by epochs has been removed.
+- [two-hop-exchange](two-hop-exchange.md): Relays for large clusters of small workers. **Partly removed.** Its recovery by epochs has been removed. **Removed.** Merge groups have replaced it.
 - [event-loop-shards](event-loop-shards.md): Spreading connections over threads.
 - [tls-record-layer](tls-record-layer.md): TLS records without copies.
 - [transport-cpu-and-threads](transport-cpu-and-threads.md): The CPU time per transferred byte. **Partly removed.** Its pool of transfer threads has been removed.
@@ -195,6 +208,7 @@ called the accumulator.
 - [power-loss-check-0.4.0](power-loss-check-0.4.0.md): Power loss on six machines, with parity, merges, repair and exports.
 - [power-loss-and-upgrade-0.4.1](power-loss-and-upgrade-0.4.1.md): Power loss in continued partitions and redirected imports, upgrades and downgrades, and why the protocol version stays 4.
 - [separate-machine-faults](separate-machine-faults.md): Network partitions and power loss on separate machines.
+- [known-issues-and-strict-failures](known-issues-and-strict-failures.md): Strict expected failures, and the known issues that were ended.
 - [flaky-tests](flaky-tests.md): The causes of tests that failed only sometimes.
 - [operator-check](operator-check.md): Following the manual as a new operator.
 - [operator-check-0.3.0](operator-check-0.3.0.md): An upgrade to 0.3.0 and a week of nights, by the manual alone.
