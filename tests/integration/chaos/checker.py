@@ -49,10 +49,24 @@ def check_reported_tallies(history):
                 yield f"{key} differs from the input's: {operation}"
 
 
+def is_outdated_repetition(history, operation):
+    """Returns whether a repeated command was refused because another command had replaced its job's input."""
+    if operation.exit_code != EXIT_REFUSED or "has succeeded, but is outdated: its input" not in operation.error:
+        return False
+    first_attempt = group_attempts(history)[operation.job_id][0]
+    return first_attempt is not operation and any(
+        job.name == operation.request["input"] and job.start < operation.end and end > first_attempt.start
+        for job, end in list_published_jobs(history)
+    )
+
+
 def check_job_outcomes(history):
     """A job has one outcome, which every client and the catalog report."""
     for operation in select_operations(history, *WRITE_COMMANDS, "cancel"):
         state, final_state = operation.response.get("state"), get_final_state(history, operation.job_id)
+        # That status is of the attempt that has checked the job's result.
+        if is_outdated_repetition(history, operation):
+            state = "succeeded"
         if state in TERMINAL_STATES and state != final_state:
             yield f"final_state={final_state} contradicts {operation}"
         if operation.command != "cancel" and operation.exit_code == 0 and state != "succeeded":

@@ -152,3 +152,17 @@ def test_feed_must_be_merged_once_if_it_was_acknowledged(history, exit_code, cou
     history.merged_record_counts = {"merged": [1], "feed-1": counts}
     history.merge_order = ["merged", "feed-1"] if exit_code == 0 else ["merged"]
     assert len(list_violations(history)) == violation_count
+
+
+@pytest.mark.parametrize("replaced_name", ["input", "other"])
+def test_repetition_may_be_outdated_only_by_a_replacement_of_its_input(history, operations, replaced_name):
+    repetition = operations["repeated_sort"]
+    repetition.request["input"] = "input"
+    repetition.exit_code, repetition.response = 3, {"state": "failed"}
+    repetition.error = "job second has succeeded, but is outdated: its input input has been replaced"
+    replacement = make_sort("replacement", 10, 11.5, "corrected")
+    replacement.name = replaced_name
+    history.operations.append(replacement)
+    history.final_jobs["replacement"] = {"state": "succeeded", "counters": {}}
+    is_rejected = any("check_job_outcomes" in violation for violation in list_violations(history))
+    assert is_rejected == (replaced_name != "input")

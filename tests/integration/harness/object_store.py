@@ -53,7 +53,14 @@ class Bucket:
         return data
 
     def put(self, key, data):
-        self.call("PUT", key, data)
+        """Like any client, it retries after status 500, which SeaweedFS can give while it adds volumes."""
+
+        def try_put():
+            status, body = self.send("PUT", key, data)
+            assert status in (200, 500), body
+            return status == 200
+
+        wait_until(try_put, f"the store has accepted {key}")
 
     def get(self, key):
         return self.call("GET", key)
