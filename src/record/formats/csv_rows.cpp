@@ -168,6 +168,8 @@ class CsvRowSink final : public RecordSink {
   CsvRowSink(std::string header, const KeyField& row_field, ByteSink write_bytes)
       : row_field_(row_field), text_(std::move(header)), write_bytes_(std::move(write_bytes)) {
     if (text_.ends_with('\r') || text_.ends_with("\r\n")) line_break_ = text_.substr(text_.rfind('\r'));
+    // The first input may end with its header, and later inputs may have rows.
+    if (!text_.ends_with(line_break_)) text_ += line_break_;
   }
 
   void write(Bytes records) override {

@@ -62,8 +62,13 @@ class TrailerRemover final : public ByteSource {
 // Checks that the input consists of records, and adds the terminator that its last line may lack.
 class CheckedSource final : public ByteSource {
  public:
-  CheckedSource(InputStreamChecker checker, std::size_t record_size, ByteSource& input)
-      : checker_(std::move(checker)), head_size_(InputStreamChecker::get_head_size(record_size)), input_(input) {}
+  CheckedSource(InputStreamChecker checker, std::size_t record_size, const std::optional<std::string>& file_head,
+                ByteSource& input)
+      : checker_(std::move(checker)),
+        head_size_(file_head ? 0 : InputStreamChecker::get_head_size(record_size)),
+        input_(input) {
+    if (file_head) checker_.check_bytes(std::as_bytes(std::span(*file_head)));
+  }
 
   std::size_t read(MutableBytes destination, const std::stop_token& stop) override {
     if (head_size_ > 0) {
@@ -119,7 +124,7 @@ std::optional<std::uint64_t> RecordSource::get_decompressed_input_bytes() const 
 }
 
 void RecordSource::create_stages(const std::stop_token& stop) {
-  const auto& [name, layout, encoding, decoding, csv_file_head] = options_;
+  const auto& [name, layout, encoding, decoding, file_head] = options_;
   if (encoding.compression != pb::uncompressed) {
     std::unique_ptr<Decompressor> stage =
         create_decompressor(encoding.compression, name, input_, decoding.reserve_window);
@@ -129,16 +134,16 @@ void RecordSource::create_stages(const std::stop_token& stop) {
   const std::string header = remove_header_and_trailer(stop);
   if (encoding.format == pb::records) {
     stages_.push_back(std::make_unique<CheckedSource>(InputStreamChecker(name, layout, header), layout.record_size,
-                                                      get_last_stage()));
+                                                      file_head, get_last_stage()));
     return;
   }
-  const std::string head = csv_file_head ? "" : peek_bytes(kFormatHeadSize, stop);
+  const std::string head = file_head ? "" : peek_bytes(kFormatHeadSize, stop);
   if (const std::optional<std::string> format = find_container_format(head))
     throw InvalidRecordError("{} cannot be read as CSV: it holds {}", name, *format);
   if (head.starts_with("\xFF\xFE") || head.starts_with("\xFE\xFF"))
     stages_.push_back(create_utf16_source(name, get_last_stage()));
   stages_.push_back(
-      create_csv_source({name, decoding.csv_mapping, decoding.thread_count, csv_file_head}, get_last_stage()));
+      create_csv_source({name, decoding.csv_mapping, decoding.thread_count, file_head}, get_last_stage()));
 }
 
 std::string RecordSource::peek_bytes(std::size_t size, const std::stop_token& stop) {

@@ -37,8 +37,9 @@ struct RecordSourceOptions {
   InputLayout layout;
   FileEncoding encoding;
   DecodeOptions decoding;
-  // As in CsvSourceOptions.
-  std::optional<std::string> csv_file_head;
+  // Present if the input is a later part of a file. For CSV, it is as in CsvSourceOptions. Otherwise it has the first
+  // records of the file, which determine the checks of the part.
+  std::optional<std::string> file_head;
 };
 
 // Turns the bytes of a user's file, stream or object into records: it decompresses them, removes header and trailer,

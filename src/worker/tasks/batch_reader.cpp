@@ -13,18 +13,22 @@ bool has_cut_start(const pb::ConvertTask::Piece& piece) { return piece.begin() >
 bool has_cut_end(const pb::ConvertTask::Piece& piece) { return piece.end() < get_piece_file(piece).size(); }
 bool is_csv_piece(const pb::ConvertTask::Piece& piece) { return piece.encoding().format() == pb::csv; }
 
-std::uint64_t get_head_size(const pb::ConvertTask::Piece& piece) {
-  return is_csv_piece(piece) ? std::min(piece.begin(), kCutWindowBytes) : 0;
+// The start of the file determines how a later part is decoded and checked. The range is empty for the first part.
+SourceByteRange get_head_range(const pb::ConvertTask::Piece& piece, const pb::DatasetTaskSpec& spec) {
+  const std::uint64_t begin = std::min(piece.begin(), spec.convert().header_bytes());
+  const std::uint64_t size =
+      is_csv_piece(piece) ? kCutWindowBytes : record::InputStreamChecker::get_head_size(spec.record_size());
+  return {&piece.holders(), begin, std::min(piece.begin(), begin + size)};
 }
 
 std::uint64_t get_overlap_size(const pb::ConvertTask::Piece& piece) {
   return is_csv_piece(piece) ? std::min(get_piece_file(piece).size() - piece.end(), kCutWindowBytes) : 0;
 }
 
-std::vector<SourceByteRange> list_byte_ranges(const pb::ConvertTask::Batch& batch) {
+std::vector<SourceByteRange> list_byte_ranges(const pb::ConvertTask::Batch& batch, const pb::DatasetTaskSpec& spec) {
   std::vector<SourceByteRange> ranges;
   for (const pb::ConvertTask::Piece& piece : batch.pieces()) {
-    if (get_head_size(piece) > 0) ranges.push_back({&piece.holders(), 0, get_head_size(piece)});
+    if (has_cut_start(piece)) ranges.push_back(get_head_range(piece, spec));
     if (piece.end() > piece.begin())
       ranges.push_back({&piece.holders(), piece.begin(), piece.end() + get_overlap_size(piece)});
   }
@@ -36,13 +40,16 @@ std::vector<SourceByteRange> list_byte_ranges(const pb::ConvertTask::Batch& batc
 // Takes the bytes of one piece from those of the batch.
 class BatchReader::PieceBytes final : public record::ByteSource {
  public:
-  PieceBytes(const pb::ConvertTask::Piece& piece, record::ByteSource& files, const std::stop_token& stop)
+  PieceBytes(const pb::ConvertTask::Piece& piece, const pb::DatasetTaskSpec& spec, record::ByteSource& files,
+             const std::stop_token& stop)
       : piece_(piece),
         files_(files),
         remaining_size_(piece.end() - piece.begin()),
         overlap_size_(get_overlap_size(piece)) {
-    if (!is_csv_piece(piece) || !has_cut_start(piece)) return;
-    file_head_ = read_window(get_head_size(piece), stop);
+    if (!has_cut_start(piece)) return;
+    const SourceByteRange head = get_head_range(piece, spec);
+    file_head_ = read_window(head.end - head.begin, stop);
+    if (!is_csv_piece(piece)) return;
     window_ = read_window(std::min(remaining_size_, kCutWindowBytes), stop);
     remaining_size_ -= window_.size();
     unread_window_ = record::MemorySource(std::as_bytes(std::span(window_).subspan(find_cut())));
@@ -95,7 +102,7 @@ BatchReader::BatchReader(TaskRun& run, const pb::ConvertTask::Batch& batch, reco
     : spec_(run.get_spec()),
       batch_(batch),
       decoding_(std::move(decoding)),
-      files_(open_source_bytes(run, list_byte_ranges(batch), memory_bytes, stop)) {}
+      files_(open_source_bytes(run, list_byte_ranges(batch, spec_), memory_bytes, stop)) {}
 
 BatchReader::~BatchReader() = default;
 
@@ -124,7 +131,7 @@ bool BatchReader::is_in_partial_file() const { return has_cut_start(get_piece())
 void BatchReader::open_piece(const std::stop_token& stop) {
   const pb::ConvertTask::Piece& piece = get_piece();
   const pb::ConvertTask& task = spec_.convert();
-  piece_bytes_ = std::make_unique<PieceBytes>(piece, *files_, stop);
+  piece_bytes_ = std::make_unique<PieceBytes>(piece, spec_, *files_, stop);
   const record::InputLayout layout{spec_.record_size(), has_cut_start(piece) ? 0 : task.header_bytes(),
                                    has_cut_end(piece) ? 0 : task.trailer_bytes(), task.record_format()};
   records_ = std::make_unique<record::RecordSource>(

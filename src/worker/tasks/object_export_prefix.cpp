@@ -110,6 +110,8 @@ std::string ObjectExportPrefix::start_marker_upload() const {
 }
 
 void ObjectExportPrefix::remove_replaced_export(const pb::ObjectExportTask& task) const {
+  // Throws for an object that no export has written. The step publish would too, but after the deletion.
+  list_exported_objects();
   // A store may ignore the condition of the deletion.
   const std::optional<net::SmallObject> marker = client_.read_small_object(get_marker_url(), stop_);
   if (marker && marker->etag == task.marker_etag()) client_.delete_object(get_marker_url(), marker->etag, stop_);
@@ -173,8 +175,10 @@ void ObjectExportPrefix::clean_generation(const pb::ExportGeneration& generation
   // From here on, no task can publish the generation, or add an object to it.
   client_.try_abort_upload({get_marker_url(), generation.objects().marker_upload_id()}, stop_);
   abort_uploads(generation.id());
-  std::set<std::uint64_t> ids(generation.objects().replaced_ids().begin(), generation.objects().replaced_ids().end());
-  ids.insert(generation.id());
+  std::set<std::uint64_t> ids{generation.id()};
+  // A marker may list the replaced objects, even if it cannot be parsed.
+  if (!client_.read_small_object(get_marker_url(), stop_))
+    ids.insert(generation.objects().replaced_ids().begin(), generation.objects().replaced_ids().end());
   delete_unpublished_objects(std::move(ids));
 }
 

@@ -208,6 +208,7 @@ class ObjectListing {
     listed.set_glob_index(glob_index);
     *listed.mutable_encoding() =
         record::choose_input_encoding(file.path(), task_.format(), task_.has_schema()).to_message();
+    if (task_.record_format() == pb::auto_detect) record::refuse_other_compression(file.path());
     *result_.mutable_serialized_listing() += entry.SerializeAsString();
   }
 

@@ -139,6 +139,12 @@ def test_csv_without_a_schema_keeps_its_rows_as_they_are(tmp_path, rows, expecte
     assert ("mixed_key_column" in result.stderr) == ("n/a;x" in rows)
 
 
+def test_first_header_without_a_line_break_is_not_joined_with_a_row(tmp_path):
+    inputs = [write_file(tmp_path / "a.csv", b"id,note"), write_file(tmp_path / "b.csv", b"id,note\n2,x\n1,y")]
+    run_pipesort("sort-file", *inputs, tmp_path / "c.csv", "--key", "id")
+    assert (tmp_path / "c.csv").read_bytes() == b"id,note\n1,y\n2,x\n"
+
+
 @pytest.mark.parametrize(
     "data, options, expected_text",
     [

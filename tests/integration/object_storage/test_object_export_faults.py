@@ -125,6 +125,40 @@ def test_failed_replacement_keeps_the_old_export(cluster, store, bucket):
     assert store.objects == old_objects
 
 
+def test_object_that_appears_during_a_replacement_keeps_the_old_export(cluster, store, bucket):
+    cluster.run("export", "data", f"{ROOT}/night")
+    gate = RequestGate(store, select_requests("upload_part"))
+    export = cluster.spawn(*EXPORT, "--replace")
+    gate.wait_for_request()
+    bucket.put("night/notes.txt", b"notes")
+    gate.open()
+    export.wait(EXIT_REFUSED)
+    bucket.delete("night/notes.txt")
+    assert "_SUCCESS" in bucket.list_names("night/")
+    assert_complete_export(bucket)
+
+
+def test_cleanup_that_reads_a_corrupt_marker_keeps_the_old_export(cluster, store, bucket):
+    cluster.run("export", "data", f"{ROOT}/night")
+    has_failed = threading.Event()
+
+    def fail_upload_and_corrupt_marker(request):
+        if select_requests("upload_part")(request):
+            has_failed.set()
+            return make_error(403, "Denied")
+        response = store.carry_out(request)
+        if has_failed.is_set() and (request.method, request.key) == ("GET", "night/_SUCCESS"):
+            response.body = response.body[:-10]
+        return response
+
+    store.intercept = fail_upload_and_corrupt_marker
+    cluster.run(*EXPORT, "--replace", expected_exit_code=EXIT_FAILED)
+    # A job cleans up the earlier attempts before it inspects the prefix.
+    cluster.run(*EXPORT, "--replace", expected_exit_code=EXIT_REFUSED)
+    store.intercept = store.carry_out
+    assert_complete_export(bucket)
+
+
 @pytest.mark.parametrize("operation", ["upload_part", "complete"])
 def test_store_that_loses_confirmed_data_gets_no_marker(cluster, store, bucket, operation):
     def lose_data(request):

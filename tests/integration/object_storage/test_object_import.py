@@ -60,6 +60,26 @@ def test_incomplete_feed_publishes_nothing(cluster, bucket, name, data, expected
     assert cluster.list_datasets() == {}
 
 
+def test_object_with_the_extension_of_another_compression_is_not_taken_for_records(cluster, bucket):
+    bucket.put("brotli/part-1.br", RECORDS)
+    assert "has the extension .br" in import_objects(cluster, "brotli", expected_exit_code=EXIT_INVALID_INPUT).stderr
+    import_objects(cluster, "brotli", "--record-format", "binary")
+    assert cluster.get_bytes("data") == RECORDS
+
+
+def test_lines_are_checked_at_the_start_of_each_part_of_an_object(cluster, bucket):
+    lines = b"".join(b"%099d\n" % index for index in range(170_000))
+    # The object has two parts of equal size. By its own first bytes, the second would be binary records.
+    offset = len(lines) // 2
+    bucket.put("lines/damaged", b"head" + lines[:offset] + bytes(20_000) + lines[offset + 20_000:])
+    bucket.put("lines/valid", b"head" + lines[:-1])
+    refusal = import_objects(cluster, "lines/damaged", "--header-bytes", 4, expected_exit_code=EXIT_INVALID_INPUT)
+    assert "record_index=85000" in refusal.stderr
+    status = import_objects(cluster, "lines/valid", "--header-bytes", 4, "--json").parse_json()
+    assert "file_read_again" not in status["counters"]
+    assert_same_records(cluster.get_bytes("data"), lines)
+
+
 def test_invalid_requests_name_their_cause(cluster):
     for arguments, expected_text in [
         (["--glob", f"{ROOT}/night"], "--parity"),
