@@ -19,6 +19,7 @@ FAULTY_INDEX = 1
 SLOW_BANDWIDTH = "1500kB/s"
 FAST_BANDWIDTH = "1GB/s"
 WAIT_TIMEOUT_SECONDS = 120
+ENCODING_EVENTS = {"encoding_overlapped", "parity_encoded"}
 
 
 def start_small_cluster(start_cluster, nodes=WORKER_COUNT):
@@ -157,7 +158,7 @@ def test_two_members_are_lost_in_the_merge(cluster):
     cluster.kill("worker", 1)
     cluster.kill("worker", 2)
     # If the losses end a round each, the encoding is left for the commit.
-    assert {"encoding_overlapped", "parity_encoded"} & set(finish_sort(cluster))
+    assert ENCODING_EVENTS & set(finish_sort(cluster))
     assert_output_survives(cluster, [4])
 
 
@@ -169,7 +170,7 @@ def test_disks_of_a_holder_fail_in_the_merge(cluster, fault):
     cluster.throttle_workers(FAST_BANDWIDTH, [index for index in range(WORKER_COUNT) if index != FAULTY_INDEX])
     counters = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]
     # If the worker abandons only its ranges, all groups can keep one parity file, and nothing is encoded again.
-    assert {"encoding_overlapped", "parity_encoded", "ranges_abandoned"} & set(counters)
+    assert {*ENCODING_EVENTS, "ranges_abandoned"} & set(counters)
     assert "dataset_degraded" not in counters
     assert_output_survives(cluster, [4])
 
@@ -223,7 +224,7 @@ def test_failover_in_the_merge_keeps_the_parity(cluster):
     start_sort_until_merge(cluster)
     cluster.restart("coordinator", 0)
     counters = finish_sort(cluster)
-    assert counters["round_resumed"] == 1 and "parity_encoded" not in counters
+    assert counters["round_resumed"] == 1 and not ENCODING_EVENTS & set(counters)
     assert_output_survives(cluster, [0, 4])
 
 
@@ -233,7 +234,7 @@ def test_offloaded_output_is_protected_without_encoding_it_again(cluster):
     cluster.throttle_workers("250kB/s", [FAULTY_INDEX])
     cluster.wait_for_status(JOB_ID, lambda status: "output_offloaded" in status["counters"], "output is offloaded")
     cluster.throttle_workers(SLOW_BANDWIDTH, [FAULTY_INDEX])
-    assert "parity_encoded" not in finish_sort(cluster)
+    assert not ENCODING_EVENTS & set(finish_sort(cluster))
     holder_lists = [
         {file["locations"][0]["worker"] for file in partition["files"]}
         for partition in cluster.run_json("manifest", "output")["partitions"]
@@ -299,3 +300,15 @@ def test_replacement_gets_full_protection_despite_a_broken_link_between_parity_h
             assert "task_retried" not in status["counters"] and get_tolerance(cluster) == 2
         cluster.kill_workers_and_wait(1, 2)
         assert_same_records(cluster.get_bytes("output"), RECORDS)
+
+
+def test_output_is_protected_although_the_disks_of_a_member_become_very_slow(cluster):
+    start_sort_until_merge(cluster)
+    cluster.throttle_workers("100kB/s", [FAULTY_INDEX])
+    # The choice depends on how much of the member's range is left.
+    reactions = {"member_slow", "output_offloaded"}
+    cluster.wait_for_status(JOB_ID, lambda status: reactions & set(status["counters"]), "the sort reacts")
+    cluster.throttle_workers(SLOW_BANDWIDTH, [FAULTY_INDEX])
+    counters = finish_sort(cluster)
+    assert "member_slow" in counters or not ENCODING_EVENTS & set(counters)
+    assert_output_survives(cluster, [FAULTY_INDEX, 4])

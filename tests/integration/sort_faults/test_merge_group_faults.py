@@ -239,6 +239,17 @@ def test_worker_with_the_only_replica_restarts(start_cluster, phase):
 
 
 @pytest.mark.parametrize("phase", ["distribution", "merge"])
+def test_worker_that_resumes_after_its_timeout_adds_nothing(start_cluster, phase):
+    cluster = start_sort(start_cluster)
+    wait_for_phase(cluster, phase)
+    cluster.pause("worker", FAULTY_INDEX)
+    departures = {"member_lost", "member_evicted"}
+    cluster.wait_for_status(JOB_ID, lambda status: departures & set(status["counters"]), "the worker leaves the round")
+    cluster.resume("worker", FAULTY_INDEX)
+    assert "round_truncated" in finish_sort(cluster)["counters"]
+
+
+@pytest.mark.parametrize("phase", ["distribution", "merge"])
 def test_partition_between_two_workers_evicts_one(start_cluster, phase):
     cluster = start_cluster(**CLUSTER_OPTIONS)
     with closing(Network(cluster)) as network:

@@ -2,7 +2,7 @@
 
 import pytest
 from harness.attempts import MissedTriggerError
-from harness.program import EXIT_REFUSED
+from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records
 
 WORKER_COUNT = 4
@@ -111,6 +111,15 @@ def test_plan_compares_both_exchanges_with_and_without_a_loss(cluster):
     assert prediction["exchange_reason"] in cluster.run("sort", "input", "output", "--dry-run").stdout.decode()
 
 
+@pytest.mark.parametrize("command", [["sort", "input", "output", "--dry-run"], ["plan", "input"]])
+def test_dry_run_and_plan_name_the_requested_route(cluster, command):
+    cluster.put_bytes("input", make_records(1000))
+    assert cluster.run_json(*command)["exchange_route"] == "direct"
+    for exchange in ("grouped", "two-hop"):
+        assert cluster.run_json(*command, "--exchange", exchange)["exchange_route"] == "grouped"
+    cluster.run(*command, "--exchange", "three-hop", expected_exit_code=EXIT_INVALID_INPUT)
+
+
 @pytest.mark.parametrize("distribution", ["reversed", "heavy-keys"])
 def test_slow_receiver_of_data_larger_than_memory_does_not_deadlock(start_cluster, distribution):
     cluster = start_cluster(nodes=6, disks=1, memory="48MiB", failure_timeout="3s")
@@ -118,6 +127,7 @@ def test_slow_receiver_of_data_larger_than_memory_does_not_deadlock(start_cluste
     expected_records = sort_records(cluster.get_bytes("input"))
     cluster.throttle_workers("20MB/s", [1])
     counters = cluster.run_json("sort", "input", "output", "--exchange", "grouped", "--replicas", 1)["counters"]
+    assert counters["merge_groups"] == 1
     assert not {"member_lost", "member_evicted", "buckets_lost"} & set(counters)
     assert_same_records(cluster.get_bytes("output"), expected_records)
 

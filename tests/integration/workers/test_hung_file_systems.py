@@ -318,7 +318,7 @@ def test_resolution_of_a_hung_disk_path_ends_at_io_timeout(start_cluster, tmp_pa
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="queued writes take all of the memory for transfers")
 def test_writes_to_a_frozen_disk_delay_no_reader_of_another_disk(start_cluster, tmp_path):
-    """The reads race with the writes for the memory, so the expected failure is not strict."""
+    """The reads race with the writes for the memory, so an attempt may pass."""
     cluster = start_cluster(nodes=1, disks=2, memory="64MiB")
     (tmp_path / "records").write_bytes(RECORDS * 8)
     with use_frozen_disk(cluster, LONG_IO_TIMEOUT) as image:

@@ -12,12 +12,13 @@ namespace pipesort::coordinator::simulation {
 // Throws InvariantViolation unless the budgets of all `tasks` of a worker fit in its `memory_bytes` together.
 inline void check_budgets(const std::vector<const pb::TaskSpec*>& tasks, std::uint64_t memory_bytes) {
   std::map<std::string, pb::MemoryBudget> budgets;
-  const bool has_main_repair = std::ranges::any_of(tasks, [](const pb::TaskSpec* task) {
-    return task->is_repair() && task->budget().pool() == pb::MemoryBudget::main;
+  const bool has_borrowing_repair = std::ranges::any_of(tasks, [](const pb::TaskSpec* task) {
+    return task->is_repair() && task->job_id().starts_with("input-repair-") &&
+           task->budget().pool() == pb::MemoryBudget::main;
   });
   for (const pb::TaskSpec* task : tasks) {
-    // A repair leaves the memory of a bucket store alone.
-    if (task->has_holder() && has_main_repair) continue;
+    // The repair of a sort's input borrows the main pool, except for the memory of the bucket store.
+    if (task->has_holder() && has_borrowing_repair) continue;
     // Tasks of the coordinator's own checks belong to no job.
     if (!task->has_budget()) continue;
     if (task->budget().pool() != pb::MemoryBudget::none) {
