@@ -1,5 +1,6 @@
 #include "record/query/condition_parser.h"
 
+#include <span>
 #include <tao/pegtl.hpp>
 
 #include "util/error.h"
@@ -134,11 +135,22 @@ struct Action<BeginNode<kKind>> {
   static void apply0(State& state) { state.nodes.push_back({.kind = kKind}); }
 };
 
+// Hex literals are compared with the raw bytes and the others with the value, so a list of both becomes an OR of two.
+void split_mixed_list(ConditionSyntax& node) {
+  if (node.kind != NodeKind::kIn) return;
+  std::vector<ConditionSyntax> lists(2, {.kind = NodeKind::kIn, .operands = {node.operands.front()}});
+  for (const ConditionOperand& literal : std::span(node.operands).subspan(1))
+    lists[literal.kind == OperandKind::kHex ? 1 : 0].operands.push_back(literal);
+  if (lists[0].operands.size() > 1 && lists[1].operands.size() > 1)
+    node = {.kind = NodeKind::kOr, .is_negated = node.is_negated, .children = std::move(lists)};
+}
+
 template <>
 struct Action<EndNode> {
   static void apply0(State& state) {
     ConditionSyntax node = std::move(state.nodes.back());
     state.nodes.pop_back();
+    split_mixed_list(node);
     const bool is_redundant = node.children.size() == 1;
     if (is_redundant) node.children.front().is_negated ^= node.is_negated;
     state.nodes.back().children.push_back(std::move(is_redundant ? node.children.front() : node));

@@ -62,11 +62,12 @@ OmittedKeys::OmittedKeys(const pb::Schema& schema, const KeyFieldMessages& key, 
   has_records_ = std::vector<std::atomic<bool>>(entries_.size());
 }
 
-std::string OmittedKeys::encode_values(const std::vector<std::string>& values) const {
+std::string OmittedKeys::encode_values(const std::vector<std::string>& values, bool pads_with_zeros) const {
   std::string key;
   for (std::size_t index = 0; index < values.size(); ++index) {
     const KeyField& field = parser_.get_fields()[index];
-    const KeyValue value = parser_.parse(index, values[index], is_hex_, /*may_be_prefix=*/false);
+    KeyValue value = parser_.parse(index, values[index], is_hex_, /*may_be_prefix=*/pads_with_zeros);
+    if (pads_with_zeros && field.is_text()) value.content.resize(field.length, '\0');
     if (!value.is_number) {
       append_canonical_value(field, value.content, key);
     } else if (is_float(field.type)) {
@@ -90,6 +91,11 @@ void OmittedKeys::add_line(const KeyLine& line) {
   entries_[entry_index].is_listed = true;
   lines_.push_back({static_cast<std::uint32_t>(line.number), entry_index});
   if (is_hex_) return;
+  // --where and CSV output ignore trailing zero bytes too, so such records look like those of the listed key.
+  if (!is_blank_line(line)) {
+    const std::uint32_t padded_index = add_entry(encode_values(values, /*pads_with_zeros=*/true), values.size());
+    if (padded_index != entry_index) zero_padded_lines_.push_back({lines_.back().number, padded_index});
+  }
   // A trial run of the check shows which other spellings it will ask about.
   std::vector<std::vector<std::string>> spellings;
   bool is_doubtful = is_blank_line(line);
@@ -195,6 +201,12 @@ UnmatchedKeys OmittedKeys::check_matches() const {
   for (const ListedLine& line : lines_) {
     if (!has_records_[line.entry_index] && result.unmatched_count++ == 0) result.first_line_number = line.number;
   }
+  for (const ListedLine& line : zero_padded_lines_) {
+    if (!has_records_[line.entry_index] || entries_[line.entry_index].is_listed) continue;
+    throw InvalidInputError(
+        "{}: line {} has records that are padded with zero bytes, but text matches only those with blanks; use --hex",
+        kOmitOption, line.number);
+  }
   const KeyProbe has_records = [this](const std::vector<std::string>& values) {
     const std::optional<std::string> key = try_encode_values(values);
     const std::uint32_t number = key ? slots_[find_slot(*key, hash_key(*key))].entry_number : 0;
@@ -213,7 +225,8 @@ UnmatchedKeys OmittedKeys::check_matches() const {
 
 std::size_t OmittedKeys::get_memory_bytes() const {
   return canonical_keys_.size() + entries_.size() * (sizeof(Entry) + 1) + slots_.size() * sizeof(Slot) +
-         lines_.size() * sizeof(ListedLine) + doubtful_lines_.size() * 2 * sizeof(KeyLine);
+         (lines_.size() + zero_padded_lines_.size()) * sizeof(ListedLine) +
+         doubtful_lines_.size() * 2 * sizeof(KeyLine);
 }
 
 }  // namespace pipesort::record

@@ -23,7 +23,8 @@ class OmittedKeys {
   std::string export_matches() const;
   void import_matches(std::string_view matches) const;
 
-  // Call it after all records have been tested. Throws as the checks of key_line_checks.h do.
+  // Call it after all records have been tested. Throws as the checks of key_line_checks.h do, and if a listed text has
+  // had records that are padded with zero bytes.
   UnmatchedKeys check_matches() const;
 
   std::size_t get_memory_bytes() const;
@@ -48,7 +49,7 @@ class OmittedKeys {
     std::uint32_t entry_index = 0;
   };
 
-  std::string encode_values(const std::vector<std::string>& values) const;
+  std::string encode_values(const std::vector<std::string>& values, bool pads_with_zeros = false) const;
   std::optional<std::string> try_encode_values(const std::vector<std::string>& values) const;
   void add_line(const KeyLine& line);
   std::uint32_t add_entry(std::string_view canonical_key, std::size_t field_count);
@@ -67,6 +68,8 @@ class OmittedKeys {
   // For each entry.
   mutable std::vector<std::atomic<bool>> has_records_;
   std::vector<ListedLine> lines_;
+  // The lines whose text is shorter than its field, each with the entry that has zero bytes in place of the blanks.
+  std::vector<ListedLine> zero_padded_lines_;
   // The lines that the checks may refuse.
   std::vector<KeyLine> doubtful_lines_;
 };

@@ -199,10 +199,8 @@ Evaluator compile_field_comparison(const pb::Schema& schema, const pb::SchemaFie
 
 Evaluator compile_literal_comparison(const pb::Schema& schema, pb::SchemaField field, unsigned orders,
                                      std::span<const ConditionOperand> literals) {
-  // Hex digits stand for the raw bytes of a field of any type.
-  const auto is_hex = [](const ConditionOperand& literal) { return literal.kind == OperandKind::kHex; };
-  if (is_numeric(field) ? std::ranges::all_of(literals, is_hex) : std::ranges::any_of(literals, is_hex))
-    field.set_type(pb::SchemaField::bytes);
+  // Hex digits stand for the raw bytes of a field of any type. The parser keeps them apart from other literals.
+  if (literals.front().kind == OperandKind::kHex) field.set_type(pb::SchemaField::bytes);
   for (const ConditionOperand& literal : literals) {
     if (!literal.is_field() && (literal.kind == OperandKind::kNumber) == is_numeric(field)) continue;
     throw InvalidInputError("expected {} at position {}",

@@ -112,3 +112,22 @@ def test_get_filters_a_lookup_and_prints_the_kept_fields(cluster, schema, tmp_pa
     assert "dataset input: record_index=1 has only blanks in field amount" in error
     arguments = ["get", "input", "-", "--omit-keys-from", "-"]
     assert "needs a sorted dataset" in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
+
+
+@pytest.mark.parametrize("has_blank_padded_record", [False, True])
+def test_omitted_key_that_is_padded_with_zero_bytes_does_not_survive(cluster, tmp_path, has_blank_padded_record):
+    data = b"ab\0\0A" + b"cd  2" + (b"ab  3" if has_blank_padded_record else b"")
+    (tmp_path / "input").write_bytes(data)
+    layout = ["--record-size", 5, "--record-format", "binary"]
+    cluster.put_bytes("input", data, *layout)
+    options = ["--key", "0:4", "--omit-keys-from", tmp_path / "keys"]
+    (tmp_path / "keys").write_text("xy\nab\n")
+    for result in (
+        run_pipesort("sort-file", tmp_path / "input", tmp_path / "output", *layout, *options, expected_exit_code=None),
+        cluster.run("sort", "input", "output", *options, expected_exit_code=None),
+    ):
+        assert result.exit_code == EXIT_INVALID_INPUT and "line 2 has records that are padded with zero" in result.stderr
+    assert not (tmp_path / "output").exists() and "output" not in cluster.list_datasets()
+    (tmp_path / "keys").write_text("61620000\n61622020\n")
+    cluster.run("sort", "input", "output", *options, "--hex")
+    assert cluster.get_bytes("output") == b"cd  2"

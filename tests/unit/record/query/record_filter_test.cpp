@@ -51,6 +51,15 @@ TEST(ConditionTest, BytesTakePaddedTextAndHexDigits) {
   EXPECT_THAT(evaluate_condition("0:3 = X'61'", "a  "), HasSubstr("is not 6 hex digits"));
 }
 
+TEST(ConditionTest, HexLiteralInListDoesNotChangeTheOtherComparisons) {
+  EXPECT_EQ(evaluate_condition("0:2:text IN ('a', X'FFFF')", "a\0"s), "true");
+  EXPECT_EQ(evaluate_condition("0:2:text NOT IN (X'FFFF', 'a')", "a\0"s), "false");
+  EXPECT_EQ(evaluate_condition("0:2:text NOT IN (X'FFFF', 'a')", "b "), "true");
+  EXPECT_EQ(evaluate_condition("0:2:text IN ('a', X'FFFF')", "\xFF\xFF"), "true");
+  EXPECT_THAT(evaluate_condition("0:2:text IN ('AB', X'0000')", "\xC1\xC2"), HasSubstr("--encoding"));
+  EXPECT_EQ(evaluate_condition("0:2:packed IN (0, X'4040')", "\x40\x40"), "true");
+}
+
 TEST(ConditionTest, InvalidValueIsAnErrorOnlyIfTheResultDependsOnIt) {
   EXPECT_EQ(evaluate_condition("1:1:zoned > 0 AND 0:1 = 'B'", "A?"), "false");
   EXPECT_EQ(evaluate_condition("1:1:zoned > 0 OR 1:1:zoned IS NOT VALID", "A?"), "true");
