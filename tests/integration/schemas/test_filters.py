@@ -126,7 +126,8 @@ def test_omitted_key_that_is_padded_with_zero_bytes_does_not_survive(cluster, tm
         run_pipesort("sort-file", tmp_path / "input", tmp_path / "output", *layout, *options, expected_exit_code=None),
         cluster.run("sort", "input", "output", *options, expected_exit_code=None),
     ):
-        assert result.exit_code == EXIT_INVALID_INPUT and "line 2 has records that are padded with zero" in result.stderr
+        assert result.exit_code == EXIT_INVALID_INPUT
+        assert "line 2 has records that are padded with zero bytes" in result.stderr
     assert not (tmp_path / "output").exists() and "output" not in cluster.list_datasets()
     (tmp_path / "keys").write_text("61620000\n61622020\n")
     cluster.run("sort", "input", "output", *options, "--hex")
