@@ -32,6 +32,7 @@ called the accumulator.
 - [converted-imports](converted-imports.md): Importing files whose record count is unknown.
 - [object-storage](object-storage.md): The S3 client, and exports that become visible at once.
 - [parquet-output](parquet-output.md): The helper program, and when a file may declare its order.
+- [check-of-files-and-objects](check-of-files-and-objects.md): An independent check of these.
 - [filtered-sorts](filtered-sorts.md): Filters and sums in the cluster's sort, and their proof.
 
 ## Rereading and merging
