@@ -33,6 +33,7 @@ called the accumulator.
 - [object-storage](object-storage.md): The S3 client, and exports that become visible at once.
 - [parquet-output](parquet-output.md): The helper program, and when a file may declare its order.
 - [check-of-files-and-objects](check-of-files-and-objects.md): An independent check of these.
+- [filter-review](filter-review.md): An independent check of filters and sums.
 - [filtered-sorts](filtered-sorts.md): Filters and sums in the cluster's sort, and their proof.
 
 ## Rereading and merging
@@ -210,6 +211,7 @@ called the accumulator.
 - [power-loss-and-upgrade-0.4.1](power-loss-and-upgrade-0.4.1.md): Power loss in continued partitions and redirected imports, upgrades and downgrades, and why the protocol version stays 4.
 - [separate-machine-faults](separate-machine-faults.md): Network partitions and power loss on separate machines.
 - [known-issues-and-strict-failures](known-issues-and-strict-failures.md): Strict expected failures, and the known issues that were ended.
+- [check-of-changed-tests](check-of-changed-tests.md): Whether the tests that changed with these features are as strict as before.
 - [flaky-tests](flaky-tests.md): The causes of tests that failed only sometimes.
 - [operator-check](operator-check.md): Following the manual as a new operator.
 - [operator-check-0.3.0](operator-check-0.3.0.md): An upgrade to 0.3.0 and a week of nights, by the manual alone.

@@ -30,7 +30,7 @@ compile_source() {
 run_fuzzer() {
   local name libraries=(-lprotobuf -lspdlog -lfmt -lssl -lcrypto -lisal -lz -ltomlplusplus -lhwy_contrib -lhwy)
   # Batched objects define the parsers again. The instrumented definitions come first, and the linker keeps those.
-  libraries+=(-lzstd -lz "-Wl,--allow-multiple-definition")
+  libraries+=(-lzstd -lpugixml "-Wl,--allow-multiple-definition")
   name=$(basename "$1" _fuzzer.cpp)
   if [[ $(uname --machine) == x86_64 ]]; then libraries+=(-lIPSec_MB); fi
   run_compiler "$output/${name}_fuzzer.o" -Wl,--whole-archive "$output/parsers.a" -Wl,--no-whole-archive \

@@ -120,7 +120,7 @@ def test_dry_run_and_plan_name_the_requested_route(cluster, command):
     cluster.run(*command, "--exchange", "three-hop", expected_exit_code=EXIT_INVALID_INPUT)
 
 
-@pytest.mark.parametrize("distribution", ["reversed", "heavy-keys"])
+@pytest.mark.parametrize("distribution", ["reversed", pytest.param("heavy-keys", marks=pytest.mark.core)])
 def test_slow_receiver_of_data_larger_than_memory_does_not_deadlock(start_cluster, distribution):
     cluster = start_cluster(nodes=6, disks=1, memory="48MiB", failure_timeout="3s")
     cluster.run("generate", "input", "--records", 2_000_000, "--distribution", distribution, "--replicas", 1)
