@@ -175,6 +175,30 @@ def test_worker_whose_disks_all_become_very_slow_leaves(start_cluster, phase):
     assert status["nodes"][FAULTY_INDEX]["output_record_count"] == 0
 
 
+def test_slow_workers_whose_input_is_needed_leave_at_most_once(start_cluster):
+    slow_count = 4
+    cluster = start_cluster(**CLUSTER_OPTIONS | {"nodes": 2 * slow_count + 1})
+    fast_indexes = range(slow_count, 2 * slow_count + 1)
+    cluster.throttle_workers("1GB/s")
+    cluster.kill_workers_and_wait(*fast_indexes)
+    cluster.put_bytes("input", RECORDS, "--parity")
+    for index in fast_indexes:
+        cluster.start_process("worker", index)
+    wait_until(lambda: all(node["state"] == "up" for node in cluster.run_json("nodes")["nodes"]), "all workers are up")
+    cluster.throttle_workers(SLOW_BANDWIDTH, range(slow_count))
+    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--exchange", "grouped", "--parity", "--detach")
+
+    def has_ended_scan_or_repeated_removal(status):
+        has_output = any(node["output_record_count"] > 0 for node in status["nodes"])
+        return has_output or status["counters"].get("member_slow", 0) > slow_count
+
+    status = cluster.wait_for_status(
+        JOB_ID, has_ended_scan_or_repeated_removal, "the scan ends", timeout_seconds=WAIT_TIMEOUT_SECONDS
+    )
+    assert status["counters"].get("member_slow", 0) <= slow_count
+    finish_sort(cluster)
+
+
 def test_worker_whose_disks_become_slower_gets_less_work(start_cluster):
     cluster = start_sort(start_cluster, nodes=6)
     wait_for_fraction(cluster, "scanned_record_count", 0.05)

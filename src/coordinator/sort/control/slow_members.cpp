@@ -97,6 +97,8 @@ bool SlowMemberDetector::try_avoid_member(std::uint32_t index) {
   const std::string& name = members_.get_name(index);
   if (has_irreplaceable_input(parameters_, context_.get_workers(), {name})) return false;
   pb::WorkerFaults& faults = (*progress_.mutable_worker_faults())[name];
+  // This round was planned to avoid it and still needs its input, so the next round would have it as a member again.
+  if (faults.was_slow()) return false;
   faults.set_was_slow(true);
   faults.set_was_slow(choose_avoided_workers(parameters_, context_.get_workers(), context_.get_space_ledger(),
                                              context_.get_job_id(), progress_,
