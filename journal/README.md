@@ -18,6 +18,8 @@ called the accumulator.
 - [groups-instead-of-two-hops](groups-instead-of-two-hops.md): 1,000 workers with groups, and why the early spill stays.
 - [cost-of-a-loss](cost-of-a-loss.md): Encoding beside the merge, and repairing a running sort's input.
 - [late-members](late-members.md): Slow, late and joining workers, and the ordinary night on one machine.
+- [check-of-recovery-rounds](check-of-recovery-rounds.md): An independent check of these two.
+- [time-breakdown-groups](time-breakdown-groups.md): Where the time of 50 workers with groups goes, with and without a loss.
 - [disk-slowdowns-in-groups](disk-slowdowns-in-groups.md): Ending a round for disks that have slowed down.
 
 ## Compression
