@@ -31,8 +31,11 @@ ExchangeSession::ExchangeSession(net::EventLoop& loop, ExchangeRouter& router, E
 // A connection with pending pages or answers is closed, because it may hold pages for as long as its peer is silent.
 // But a cancelled round may end only after the next one has begun to use the connection.
 ExchangeSession::~ExchangeSession() {
-  spdlog::info("exchange_ended peer_count={} data_frame_count={} control_frame_count={} payload_bytes={}",
-               peers_.size() - 1, data_frame_count_, control_frame_count_, payload_byte_count_);
+  spdlog::info(
+      "exchange_ended peer_count={} data_frame_count={} control_frame_count={} payload_bytes={} connect_seconds={:.2f} "
+      "expired_grant_count={}",
+      peers_.size() - 1, data_frame_count_, control_frame_count_, payload_byte_count_, connect_seconds_,
+      expired_grant_count_);
   router_.remove_round(options_.round_id, peers_.front().pair.local);
   for (const std::uint32_t index : blocked_frame_indexes_) peers_[index].connection->receive_payload({});
   for (const Peer& peer : peers_) {
@@ -101,7 +104,7 @@ void ExchangeSession::on_connected(std::uint64_t remote, net::Connection& connec
   if (!index) return;
   Peer& peer = peers_[*index];
   peer.connection = &connection;
-  peer.was_connected = true;
+  if (!std::exchange(peer.was_connected, true)) connect_seconds_ = stopwatch_.get_seconds();
   peer.tick_byte_count = 0;
   receiver_.set_rack(*index, connection.get_peer_rack_id());
   pb::ExchangeHeader header = make_header(*index);
@@ -330,7 +333,10 @@ void ExchangeSession::check_peer(std::uint32_t index) {
     peer.frame_tick_count = 0;
     request_header(index);
   }
-  if (is_idle && peer.had_grant_at_tick) receiver_.expire_grant(index);
+  if (is_idle && peer.had_grant_at_tick) {
+    expired_grant_count_ += silence_detector_.is_silent(index) ? 0 : 1;
+    receiver_.expire_grant(index);
+  }
   peer.had_grant_at_tick = receiver_.has_open_grant(index);
   // Time in the queue of connection attempts is not silence, but it must not erase that of an earlier attempt.
   if (!router_.is_connect_queued(peer.pair)) silence_detector_.record_tick(index, is_idle && is_answer_due(index));

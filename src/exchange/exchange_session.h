@@ -100,6 +100,10 @@ class ExchangeSession final : public RoundHandler {
   std::uint64_t data_frame_count_ = 0;
   std::uint64_t control_frame_count_ = 0;
   std::uint64_t payload_byte_count_ = 0;
+  std::uint64_t expired_grant_count_ = 0;
+  const Stopwatch stopwatch_;
+  // The time until the last peer was first connected.
+  double connect_seconds_ = 0;
   ExchangeStatus status_;
   bool may_status_differ_ = false;
 };

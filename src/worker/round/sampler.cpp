@@ -9,6 +9,7 @@
 #include "plan/calibration_noise.h"
 #include "plan/ranges/splitters.h"
 #include "sort/partition/sample.h"
+#include "util/clock.h"
 #include "util/random_id.h"
 #include "worker/round/disk_scan.h"
 #include "worker/round/presorted_index.h"
@@ -56,6 +57,7 @@ class Sampler {
       *summary.mutable_capacity() = measure_capacity();
       return summary;
     }
+    Stopwatch stopwatch;
     // A single member needs no splitters, but it needs cuts.
     if (record_count_ > 0 && !round_.spec.skips_sample() &&
         (member_count_ > 1 || round_.spec.may_reread() || round_.filter)) {
@@ -71,8 +73,11 @@ class Sampler {
     }
     if (!presorted_index_) probe_presorted_files(stop);
     if (!round_.spec.skips_sample()) presorted_index_->summarize(summary);
+    const double read_seconds = stopwatch.restart();
     for (std::size_t index = 0; index < round_.context.disks->get_disk_count(); ++index)
       round_.state.wait(stop, [&](const RoundState& state) { return is_disk_measured(index, state); });
+    spdlog::info("sample_taken block_count={} read_seconds={:.2f} disk_measurement_seconds={:.2f}",
+                 summary.block_count(), read_seconds, stopwatch.get_seconds());
     *summary.mutable_capacity() = measure_capacity();
     return summary;
   }
