@@ -1,6 +1,6 @@
 #include "coordinator/jobs/export_job.h"
+#include "coordinator/jobs/export_job_base.h"
 #include "coordinator/jobs/export_selection.h"
-#include "coordinator/jobs/export_steps.h"
 #include "coordinator/jobs/object_export_job.h"
 #include "coordinator/tasks/worker_selection.h"
 

@@ -2,33 +2,24 @@
 
 #include <filesystem>
 
+#include "coordinator/jobs/export_job_base.h"
 #include "coordinator/jobs/export_selection.h"
 #include "coordinator/jobs/export_space.h"
-#include "coordinator/jobs/export_steps.h"
 #include "coordinator/jobs/object_export_job.h"
 #include "coordinator/jobs/sections.h"
-#include "coordinator/tasks/retry_budget.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "storage/files/export_generation_path.h"
 
 namespace pipesort::coordinator {
 namespace {
 
-constexpr int kMaxLossCount = 2;
-
 // Writes each section as plain files on the worker that holds it. All live workers take part in each step, so that
 // every export root gets a link and a marker. After a failure in any step, it starts over with a new generation.
-class ExportJob final : public Job {
+class ExportJob final : public ExportJobBase {
  public:
   ExportJob(JobContext& context, ClusterState& cluster, const pb::JobRecord& record)
-      : context_(context),
-        cluster_(cluster),
-        record_(record),
-        dataset_(context.get_input(request_.name())),
-        tasks_(context),
-        retries_(context) {
+      : ExportJobBase(context, cluster, record) {
     validate_worker_path("directory", request_.directory());
-    validate_export_encoding(request_, dataset_->header());
   }
 
   void start() override {
@@ -36,16 +27,11 @@ class ExportJob final : public Job {
     if (context_.try_wait_for_input()) return;
     // A worker may have returned with other disk indexes.
     dataset_ = context_.get_input(request_.name());
-    select_participants();
-    assign_writers(list_writers());
+    participants_ = list_stable_workers();
+    assign_files(list_file_writers());
     written_paths_.clear();
     task_ = make_export_inspection(cluster_.history, record_);
     run_step(pb::ExportTask::inspect, &ExportJob::prepare_directories);
-  }
-
-  bool suspend() override {
-    registry_.commit_abandonment();
-    return false;
   }
 
   pb::Prediction predict_time() const override {
@@ -63,30 +49,16 @@ class ExportJob final : public Job {
  private:
   using Continuation = void (ExportJob::*)(const TaskOutcomes&);
 
-  // A worker that keeps crashing is treated like one that is down.
-  void select_participants() {
-    participants_ = list_live_workers(context_.get_workers());
-    const auto is_unstable = [this](const std::string& worker) { return loss_counts_[worker] >= kMaxLossCount; };
-    if (!std::ranges::all_of(participants_, is_unstable)) std::erase_if(participants_, is_unstable);
-  }
-
   // The sections of a worker that is draining or cannot write are read over the network by the others.
-  std::vector<std::string> list_writers() const {
-    std::vector<std::string> writers = participants_;
-    std::erase_if(writers, [this](const std::string& worker) {
-      return failed_writers_.contains(worker) || context_.get_workers().at(worker).is_draining;
-    });
-    return writers.empty() ? participants_ : writers;
-  }
+  std::vector<std::string> list_file_writers() const { return select_writers(participants_, failed_writers_); }
 
-  void assign_writers(const std::vector<std::string>& writers) {
-    assignment_ = assign_sections(dataset_, list_sections(*dataset_, context_.get_workers()), context_.get_workers(),
-                                  {writers.begin(), writers.end()});
+  void assign_files(const std::vector<std::string>& writers) {
+    assignment_ = assign_writers(list_sections(*dataset_, context_.get_workers()), writers);
   }
 
   // Leaves out the writers whose roots lack space. Throws InsufficientSpaceError if none is left.
   void reserve_space(const TaskOutcomes& inspections) {
-    std::vector<std::string> writers = list_writers();
+    std::vector<std::string> writers = list_file_writers();
     std::string first_shortage;
     while (true) {
       // The reservations of others include what they have written, which must not fail a job that has been admitted.
@@ -100,7 +72,7 @@ class ExportJob final : public Job {
       if (first_shortage.empty()) first_shortage = plan.shortages.begin()->second;
       std::erase_if(writers, [&](const std::string& worker) { return plan.shortages.contains(worker); });
       if (writers.empty()) throw InsufficientSpaceError("not enough space in the export roots: {}", first_shortage);
-      assign_writers(writers);
+      assign_files(writers);
     }
   }
 
@@ -117,15 +89,14 @@ class ExportJob final : public Job {
       }
       *task.mutable_paths() = paths_[worker];
       if (step == pb::ExportTask::write) {
-        add_sections(spec, *task.mutable_sections(), assignment_[worker], context_.get_workers());
-        set_export_encoding(request_, dataset_->header(), task);
+        add_write_sections(assignment_[worker], spec);
       } else if (written_paths_.contains(worker)) {
         *task.mutable_written_paths() = written_paths_.at(worker);
       }
     }
     tasks_.run(std::move(specs), [this, on_success](const TaskOutcomes& outcomes) {
       for (const auto& [worker, outcome] : outcomes) record_result(worker, outcome);
-      if (!record_read_failures(context_, retries_, outcomes)) return (this->*on_success)(outcomes);
+      if (!record_task_failures(outcomes)) return (this->*on_success)(outcomes);
       for (const auto& [worker, outcome] : outcomes) {
         if (!outcome.has_succeeded()) record_failure(worker, outcome.report.failure());
       }
@@ -146,11 +117,7 @@ class ExportJob final : public Job {
   void record_failure(const std::string& worker, const pb::TaskFailure& failure) {
     const bool is_read_failure = failure.cause() == pb::TaskFailure::bad_replica ||
                                  static_cast<ErrorCode>(failure.error().code()) == ErrorCode::kUnavailable;
-    if (failure.is_loss()) {
-      ++loss_counts_[worker];
-    } else if (!is_read_failure) {
-      failed_writers_.insert(worker);
-    }
+    if (!failure.is_loss() && !is_read_failure) failed_writers_.insert(worker);
   }
 
   // Returns whether the job replaces `selected`. Throws RefusedError if it may not, but consumers could see it.
@@ -179,13 +146,12 @@ class ExportJob final : public Job {
 
   // Ends the job if an earlier attempt has exported the same records, and consumers see all of those and no others.
   bool try_keep_export(const std::vector<SelectedExport>& exports) {
-    if (!record_.may_keep_result() && (request_.replace() || !record_.status().request().retry_failed())) return false;
+    if (!may_keep_export()) return false;
     const SelectedExport* const own = find_own_export(exports, record_);
     const pb::ExportMarker* const marker =
         own != nullptr && has_current_dataset(*own) ? own->find_intact_marker() : nullptr;
-    if (marker == nullptr || !has_requested_encoding(*marker, request_)) {
-      if (record_.may_keep_result())
-        context_.record_outdated_result("its exported records are missing, modified or not those of its input");
+    if (marker == nullptr || !has_requested_encoding(*marker)) {
+      record_outdated_export();
       return false;
     }
     *task_.mutable_marker() = *marker;
@@ -291,25 +257,14 @@ class ExportJob final : public Job {
 
   using Paths = google::protobuf::RepeatedPtrField<std::string>;
 
-  JobContext& context_;
-  ClusterState& cluster_;
-  ExportRegistry& registry_ = cluster_.exports;
-  const pb::JobRecord& record_;
-  const pb::ExportRequest request_ = record_.status().request().export_();
-  ManifestPointer dataset_;
-  TaskGroup tasks_;
-  RetryBudget retries_;
-  std::map<std::string, int> loss_counts_;
   std::set<std::string> failed_writers_;
   // The latest one.
   std::string skip_reason_;
-  // The rest describes the current attempt. This is what the tasks of all participants have in common.
-  pb::ExportTask task_;
+  // The rest describes the current attempt.
   std::vector<std::string> participants_;
-  std::map<std::string, std::vector<pb::Section>> assignment_;
+  SectionAssignment assignment_;
   TaskOutcomes inspections_;
   std::vector<SelectedExport> replaced_exports_;
-  pb::ExportGeneration generation_;
   // By worker: the generation's directories that it can still use, and the files that it has written.
   std::map<std::string, Paths> paths_;
   std::map<std::string, Paths> written_paths_;

@@ -1,7 +1,7 @@
 #include "coordinator/jobs/object_export_job.h"
 
+#include "coordinator/jobs/export_job_base.h"
 #include "coordinator/jobs/export_selection.h"
-#include "coordinator/jobs/export_steps.h"
 #include "coordinator/jobs/sections.h"
 #include "coordinator/jobs/store_failures.h"
 #include "coordinator/tasks/worker_selection.h"
@@ -36,29 +36,21 @@ std::vector<pb::Section> intersect_sections(const std::vector<pb::Section>& sect
 
 // Has each worker upload its sections, and completes the uploads only when all are in the store. Uploaded parts do not
 // depend on their worker, so a failure repeats only the failed tasks. A new leader starts a new generation.
-class ObjectExportJob final : public Job {
+class ObjectExportJob final : public ExportJobBase {
  public:
   ObjectExportJob(JobContext& context, ClusterState& cluster, const pb::JobRecord& record)
-      : context_(context), cluster_(cluster), record_(record), tasks_(context), retries_(context) {
+      : ExportJobBase(context, cluster, record) {
     const net::ObjectUrl prefix = net::parse_object_url(request_.directory()).get_directory_prefix();
     // The objects' names must fit too.
     net::parse_object_url(prefix.append(storage::make_export_file_name(0, 0, {pb::csv, pb::zstd}, 0)).format());
     task_.set_directory(prefix.format());
     task_.mutable_objects();
-    if (record_.checks_result_only()) return;
-    dataset_ = context_.get_input(request_.name());
-    validate_export_encoding(request_, dataset_->header());
   }
 
   void start() override {
     registry_.commit_abandonment();
     if (dataset_ && context_.try_wait_for_input()) return;
     run_on_one_worker(pb::ExportTask::inspect, &ObjectExportJob::check_prefix);
-  }
-
-  bool suspend() override {
-    registry_.commit_abandonment();
-    return false;
   }
 
   pb::Prediction predict_time() const override {
@@ -81,15 +73,8 @@ class ObjectExportJob final : public Job {
  private:
   using Continuation = void (ObjectExportJob::*)(const pb::ObjectExportResult&);
 
-  // Returns the live workers that have not failed, or else all live ones. A draining worker only serves reads.
   std::vector<std::string> list_participants() const {
-    const std::vector<std::string> live_workers = list_live_workers(context_.get_workers());
-    std::vector<std::string> workers = live_workers;
-    std::erase_if(workers, [this](const std::string& worker) {
-      return crashing_workers_.contains(worker) || store_failures_.get_workers().contains(worker) ||
-             context_.get_workers().at(worker).is_draining;
-    });
-    return workers.empty() ? live_workers : workers;
+    return select_writers(list_stable_workers(), store_failures_.get_workers());
   }
 
   pb::ExportTask& add_task(TaskSpecs& specs, const std::string& worker, pb::ExportTask::Step step) const {
@@ -102,10 +87,7 @@ class ObjectExportJob final : public Job {
   // Returns whether a task has failed. Throws Error once repetitions are futile.
   bool record_failures(const TaskOutcomes& outcomes) {
     store_failures_.record_outcomes(outcomes);
-    for (const auto& [worker, outcome] : outcomes) {
-      if (outcome.report.failure().is_loss() && !lost_workers_.insert(worker).second) crashing_workers_.insert(worker);
-    }
-    return record_read_failures(context_, retries_, outcomes);
+    return record_task_failures(outcomes);
   }
 
   void run_on_one_worker(pb::ExportTask::Step step, Continuation on_success) {
@@ -126,20 +108,17 @@ class ObjectExportJob final : public Job {
   // Ends the job if an attempt of it has exported the same records, and the store has all of those and no others.
   bool try_keep_export(const pb::ObjectExportResult& found, bool is_own) {
     const pb::ExportMarker::Store& store = found.marker().store();
-    const bool is_current = is_own && found.is_intact() && has_requested_encoding(found.marker(), request_) &&
+    const bool is_current = is_own && found.is_intact() && has_requested_encoding(found.marker()) &&
                             (!dataset_ || store.dataset_id() == dataset_->header().dataset_id());
     // The previous leader may have been lost between _SUCCESS and the commit.
     const bool is_same_attempt = store.job_key() == context_.get_job_id();
-    const bool may_keep =
-        record_.may_keep_result() || (record_.status().request().retry_failed() && !request_.replace());
-    if (is_current && (is_same_attempt || may_keep)) {
+    if (is_current && (is_same_attempt || may_keep_export())) {
       marker_ = found.marker();
       is_same_attempt ? context_.succeed() : context_.keep_result();
       return true;
     }
     if (!dataset_) fail_export_check(context_, cluster_, record_);
-    if (record_.may_keep_result())
-      context_.record_outdated_result("its exported records are missing, modified or not those of its input");
+    record_outdated_export();
     return false;
   }
 
@@ -165,7 +144,7 @@ class ObjectExportJob final : public Job {
   void commit_attempt(const pb::ObjectExportResult& prepared) {
     pb::ObjectExportTask& objects = *task_.mutable_objects();
     objects.set_generation_id(context_.generate_id());
-    objects.mutable_generation()->set_marker_upload_id(prepared.marker_upload_id());
+    *objects.mutable_generation() = prepared.generation();
     generation_.set_id(objects.generation_id());
     generation_.set_directory(request_.directory());
     generation_.add_paths(task_.directory());
@@ -176,13 +155,10 @@ class ObjectExportJob final : public Job {
 
   void write_sections(std::vector<pb::Section> sections) {
     context_.set_phase("write");
-    const std::vector<std::string> writers = list_participants();
     TaskSpecs specs;
-    for (const auto& [worker, assigned] :
-         assign_sections(dataset_, std::move(sections), context_.get_workers(), {writers.begin(), writers.end()})) {
-      pb::ExportTask& task = add_task(specs, worker, pb::ExportTask::write);
-      set_export_encoding(request_, dataset_->header(), task);
-      add_sections(specs.at(worker), *task.mutable_sections(), assigned, context_.get_workers());
+    for (const auto& [worker, assigned] : assign_writers(std::move(sections), list_participants())) {
+      add_task(specs, worker, pb::ExportTask::write);
+      add_write_sections(assigned, specs.at(worker));
     }
     tasks_.run(std::move(specs), std::bind_front(&ObjectExportJob::record_uploads, this));
   }
@@ -221,23 +197,29 @@ class ObjectExportJob final : public Job {
     for (const auto& [name, upload] : uploads_) *store.add_objects() = upload.object();
     if (task_.objects().marker_etag().empty() && generation_.objects().replaced_ids().empty())
       return complete_uploads({});
-    run_on_one_worker(pb::ExportTask::remove, &ObjectExportJob::complete_uploads);
+    run_on_uploads(pb::ExportTask::check,
+                   [this] { run_on_one_worker(pb::ExportTask::remove, &ObjectExportJob::complete_uploads); });
   }
 
-  void complete_uploads(const pb::ObjectExportResult& /*removal*/) {
-    context_.set_phase("seal");
+  // Divides the uploads among the workers.
+  void run_on_uploads(pb::ExportTask::Step step, const std::function<void()>& on_success) {
+    context_.set_phase(pb::ExportTask::Step_Name(step));
     const std::vector<std::string> workers = list_participants();
     TaskSpecs specs;
     std::size_t index = 0;
     for (const auto& [name, upload] : uploads_) {
       const std::string& worker = workers[index++ % workers.size()];
-      if (!specs.contains(worker)) add_task(specs, worker, pb::ExportTask::seal);
+      if (!specs.contains(worker)) add_task(specs, worker, step);
       *specs.at(worker).mutable_export_()->mutable_objects()->add_uploads() = upload;
     }
-    tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) {
-      if (record_failures(outcomes)) return complete_uploads({});
-      run_on_one_worker(pb::ExportTask::publish, &ObjectExportJob::commit_generation);
+    tasks_.run(std::move(specs), [this, step, on_success](const TaskOutcomes& outcomes) {
+      record_failures(outcomes) ? run_on_uploads(step, on_success) : on_success();
     });
+  }
+
+  void complete_uploads(const pb::ObjectExportResult& /*removal*/) {
+    run_on_uploads(pb::ExportTask::seal,
+                   [this] { run_on_one_worker(pb::ExportTask::publish, &ObjectExportJob::commit_generation); });
   }
 
   void commit_generation(const pb::ObjectExportResult& /*publication*/) {
@@ -245,21 +227,7 @@ class ObjectExportJob final : public Job {
     context_.succeed();
   }
 
-  JobContext& context_;
-  ClusterState& cluster_;
-  ExportRegistry& registry_ = cluster_.exports;
-  const pb::JobRecord& record_;
-  const pb::ExportRequest request_ = record_.status().request().export_();
-  // Null if the job only checks an earlier export.
-  ManifestPointer dataset_;
-  TaskGroup tasks_;
-  RetryBudget retries_;
   StoreFailures store_failures_;
-  std::set<std::string> lost_workers_;
-  std::set<std::string> crashing_workers_;
-  // What all tasks have in common.
-  pb::ExportTask task_;
-  pb::ExportGeneration generation_;
   ExportTotals totals_;
   // By name, which is the record order.
   std::map<std::string, pb::ObjectUpload> uploads_;

@@ -18,6 +18,7 @@ record::FileEncoding get_task_encoding(const pb::ExportTask& task) {
 
 std::vector<ExportPiece> cut_section(const pb::Section& section, std::uint64_t piece_count) {
   const std::uint64_t record_count = section.record_count();
+  if (record_count == 0) return {{&section}};
   const std::uint64_t piece_record_count = divide_rounding_up(record_count, piece_count);
   std::vector<ExportPiece> pieces;
   for (std::uint64_t first_record = 0; first_record < record_count; first_record += piece_record_count)

@@ -15,7 +15,7 @@ struct ExportPiece {
   std::uint64_t record_count = 0;
 };
 
-// Returns up to `piece_count` pieces of about equal size.
+// Returns up to `piece_count` pieces of about equal size. An empty section has one, for a file that names the columns.
 std::vector<ExportPiece> cut_section(const pb::Section& section, std::uint64_t piece_count);
 
 // Returns the heap memory that a PieceEncoder with one thread needs for `task`.

@@ -105,39 +105,72 @@ pb::ObjectExportResult ObjectExportPrefix::inspect() const {
   return result;
 }
 
-std::string ObjectExportPrefix::start_marker_upload() const {
-  return client_.create_upload(get_marker_url(), stop_).id;
+pb::ObjectGeneration ObjectExportPrefix::start_marker_uploads(const pb::ObjectExportTask& task) const {
+  pb::ObjectGeneration generation = task.generation();
+  const std::optional<net::SmallObject> replaced =
+      task.marker_etag().empty() ? std::nullopt : client_.read_small_object(get_marker_url(), stop_);
+  if (replaced && replaced->etag == task.marker_etag()) {
+    const net::MultipartUpload upload = client_.create_upload(get_marker_url(), stop_);
+    generation.set_rollback_upload_id(upload.id);
+    generation.set_rollback_part_etag(
+        client_.upload_part(upload, 0, std::as_bytes(std::span(replaced->contents)), stop_));
+  }
+  generation.set_marker_upload_id(client_.create_upload(get_marker_url(), stop_).id);
+  return generation;
 }
 
-void ObjectExportPrefix::remove_replaced_export(const pb::ObjectExportTask& task) const {
+net::MultipartUpload ObjectExportPrefix::make_upload(const pb::ObjectUpload& upload) const {
+  return {prefix_.append(upload.object().name()), upload.upload_id()};
+}
+
+std::vector<std::string> ObjectExportPrefix::list_checked_parts(const pb::ObjectUpload& expected,
+                                                                const std::stop_token& stop) const {
+  const net::MultipartUpload upload = make_upload(expected);
+  std::vector<std::string> etags = client_.list_parts(upload, stop).value_or(std::vector<std::string>());
+  if (!etags.empty() && compute_part_fingerprint(etags) != expected.part_fingerprint()) {
+    throw CorruptionError("the store has other parts of {} than those that it has confirmed", upload.url.format());
+  }
+  return etags;
+}
+
+void ObjectExportPrefix::check_uploads(const pb::ObjectExportTask& task) const {
+  const auto check_upload = [&](std::size_t index, const std::stop_token& stop) {
+    const pb::ObjectUpload& expected = task.uploads(static_cast<int>(index));
+    if (!list_checked_parts(expected, stop).empty()) return;
+    throw CorruptionError("the store lacks the parts of {} that it has confirmed", make_upload(expected).url.format());
+  };
+  run_in_parallel(task.uploads_size(), kMetadataRequestCount, check_upload, stop_);
+}
+
+void ObjectExportPrefix::require_no_marker() const {
+  if (!client_.read_small_object(get_marker_url(), stop_)) return;
+  throw RefusedError("{} has been written during the job, or cannot be deleted", get_marker_url().format());
+}
+
+void ObjectExportPrefix::remove_replaced_marker(const pb::ObjectExportTask& task) const {
   // Throws for an object that no export has written. The step publish would too, but after the deletion.
   list_exported_objects();
   // A store may ignore the condition of the deletion.
   const std::optional<net::SmallObject> marker = client_.read_small_object(get_marker_url(), stop_);
   if (marker && marker->etag == task.marker_etag()) client_.delete_object(get_marker_url(), marker->etag, stop_);
-  if (client_.read_small_object(get_marker_url(), stop_)) {
-    throw RefusedError("{} has been written during the job, or cannot be deleted", get_marker_url().format());
-  }
-  delete_unpublished_objects({task.generation().replaced_ids().begin(), task.generation().replaced_ids().end()});
+  require_no_marker();
 }
 
 void ObjectExportPrefix::complete_uploads(const pb::ObjectExportTask& task) const {
   const auto complete_upload = [&](std::size_t index, const std::stop_token& stop) {
     const pb::ObjectUpload& expected = task.uploads(static_cast<int>(index));
-    const net::MultipartUpload upload{prefix_.append(expected.object().name()), expected.upload_id()};
     // An earlier task may have completed it. The step publish notices a missing object.
-    const std::optional<std::vector<std::string>> etags = client_.list_parts(upload, stop);
-    if (!etags || etags->empty()) return;
-    if (compute_part_fingerprint(*etags) != expected.part_fingerprint()) {
-      throw CorruptionError("the store has other parts of {} than those that it has confirmed", upload.url.format());
-    }
-    client_.try_complete_upload(upload, *etags, stop);
+    if (const std::vector<std::string> etags = list_checked_parts(expected, stop); !etags.empty())
+      client_.try_complete_upload(make_upload(expected), etags, stop);
   };
   run_in_parallel(task.uploads_size(), kMetadataRequestCount, complete_upload, stop_);
 }
 
-void ObjectExportPrefix::write_marker(const net::MultipartUpload& upload, pb::ExportMarker marker) const {
-  const std::map<std::string, net::ObjectVersion> objects = list_exported_objects();
+void ObjectExportPrefix::check_objects(const std::set<std::uint64_t>& replaced_ids, pb::ExportMarker& marker) const {
+  std::map<std::string, net::ObjectVersion> objects = list_exported_objects();
+  std::erase_if(objects, [&](const auto& entry) {
+    return replaced_ids.contains(storage::find_object_generation_id(entry.first).value_or(0));
+  });
   for (pb::ExportMarker::Object& object : *marker.mutable_store()->mutable_objects()) {
     const auto entry = objects.find(object.name());
     if (entry == objects.end() || entry->second.size != object.size()) {
@@ -149,37 +182,56 @@ void ObjectExportPrefix::write_marker(const net::MultipartUpload& upload, pb::Ex
   if (!has_marker_objects(marker, objects)) {
     throw RefusedError("{} has received the objects of another export during the job", prefix_.format());
   }
+}
+
+void ObjectExportPrefix::write_marker(const pb::ObjectGeneration& generation, pb::ExportMarker marker) const {
+  const std::set<std::uint64_t> replaced_ids(generation.replaced_ids().begin(), generation.replaced_ids().end());
+  check_objects(replaced_ids, marker);
+  const net::MultipartUpload upload{get_marker_url(), generation.marker_upload_id()};
   const std::string text = format_json(marker) + "\n";
+  std::string part_etag;
   try {
-    client_.try_complete_upload(upload, {client_.upload_part(upload, 0, std::as_bytes(std::span(text)), stop_)}, stop_);
+    part_etag = client_.upload_part(upload, 0, std::as_bytes(std::span(text)), stop_);
   } catch (const net::StoreRefusalError& error) {
-    if (!error.is_missing_upload()) throw;
+    if (error.is_missing_upload()) return;
+    throw;
   }
+  // These are rollbacks, and what attempts have left that ended in their step prepare.
+  for (const net::MultipartUpload& other : client_.list_uploads(get_marker_url(), stop_)) {
+    if (other.url == upload.url && other.id != upload.id) client_.try_abort_upload(other, stop_);
+  }
+  if (!replaced_ids.empty()) {
+    // A rollback may have preceded its abort.
+    require_no_marker();
+    delete_unpublished_objects(replaced_ids);
+    check_objects({}, marker);
+  }
+  client_.try_complete_upload(upload, {part_etag}, stop_);
 }
 
 void ObjectExportPrefix::publish(const pb::ObjectExportTask& task, pb::ExportMarker marker) const {
   abort_uploads(task.generation_id());
+  if (read_published_id() == task.generation_id()) return;
+  write_marker(task.generation(), std::move(marker));
   if (read_published_id() != task.generation_id()) {
-    write_marker({get_marker_url(), task.generation().marker_upload_id()}, std::move(marker));
-    if (read_published_id() != task.generation_id()) {
-      throw RefusedError("another program has written {}, or aborted its upload", get_marker_url().format());
-    }
-  }
-  // An attempt that has ended in its step prepare has left one.
-  for (const net::MultipartUpload& upload : client_.list_uploads(get_marker_url(), stop_)) {
-    if (upload.url == get_marker_url()) client_.try_abort_upload(upload, stop_);
+    throw RefusedError("another program has written {}, or aborted its upload", get_marker_url().format());
   }
 }
 
 void ObjectExportPrefix::clean_generation(const pb::ExportGeneration& generation) const {
+  const pb::ObjectGeneration& objects = generation.objects();
   // From here on, no task can publish the generation, or add an object to it.
-  client_.try_abort_upload({get_marker_url(), generation.objects().marker_upload_id()}, stop_);
+  client_.try_abort_upload({get_marker_url(), objects.marker_upload_id()}, stop_);
   abort_uploads(generation.id());
-  std::set<std::uint64_t> ids{generation.id()};
+  delete_unpublished_objects({generation.id()});
+  if (const net::MultipartUpload rollback{get_marker_url(), objects.rollback_upload_id()}; !rollback.id.empty()) {
+    if (!client_.read_small_object(get_marker_url(), stop_))
+      client_.try_complete_upload(rollback, {objects.rollback_part_etag()}, stop_);
+    client_.try_abort_upload(rollback, stop_);
+  }
   // A marker may list the replaced objects, even if it cannot be parsed.
-  if (!client_.read_small_object(get_marker_url(), stop_))
-    ids.insert(generation.objects().replaced_ids().begin(), generation.objects().replaced_ids().end());
-  delete_unpublished_objects(std::move(ids));
+  if (!objects.replaced_ids().empty() && !client_.read_small_object(get_marker_url(), stop_))
+    delete_unpublished_objects({objects.replaced_ids().begin(), objects.replaced_ids().end()});
 }
 
 void ObjectExportPrefix::abort_uploads(std::uint64_t generation_id) const {

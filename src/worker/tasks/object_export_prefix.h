@@ -23,16 +23,19 @@ class ObjectExportPrefix {
 
   // Throws RefusedError if the prefix has an object that no export has written.
   pb::ObjectExportResult inspect() const;
-  // Returns the ID of a new upload of _SUCCESS.
-  std::string start_marker_upload() const;
-  // Deletes the marker with `task.marker_etag`, and then the objects of the replaced generations.
-  void remove_replaced_export(const pb::ObjectExportTask& task) const;
+  // Returns `task.generation` with a new upload of _SUCCESS, and with one for a rollback if it replaces a marker.
+  pb::ObjectGeneration start_marker_uploads(const pb::ObjectExportTask& task) const;
+  // Throws CorruptionError unless the store has exactly the parts of `task.uploads`.
+  void check_uploads(const pb::ObjectExportTask& task) const;
+  // Deletes the marker with `task.marker_etag`.
+  void remove_replaced_marker(const pb::ObjectExportTask& task) const;
   // Makes the objects of `task.uploads` visible. Throws CorruptionError if the store has other parts.
   void complete_uploads(const pb::ObjectExportTask& task) const;
-  // Writes `marker` if the prefix has exactly its objects, and aborts the uploads that lost workers have left.
+  // If the prefix has the objects of `marker`, and otherwise only replaced ones, deletes the latter and writes
+  // `marker`. Aborts the uploads that lost workers have left.
   void publish(const pb::ObjectExportTask& task, pb::ExportMarker marker) const;
-  // Aborts the uploads of an abandoned generation. Deletes its objects, and those that it was replacing, unless
-  // _SUCCESS names them.
+  // Aborts the uploads of an abandoned generation, and deletes its objects unless _SUCCESS names them. Restores the
+  // export that it was replacing, or if the deletion of that has begun, finishes it.
   void clean_generation(const pb::ExportGeneration& generation) const;
 
  private:
@@ -42,7 +45,13 @@ class ObjectExportPrefix {
   std::uint64_t read_published_id() const;
   // By name, without _SUCCESS. Throws RefusedError for a foreign object.
   std::map<std::string, net::ObjectVersion> list_exported_objects() const;
-  void write_marker(const net::MultipartUpload& upload, pb::ExportMarker marker) const;
+  net::MultipartUpload make_upload(const pb::ObjectUpload& upload) const;
+  // Returns the ETags of the parts, or none if the upload has ended. Throws CorruptionError if they are not `expected`.
+  std::vector<std::string> list_checked_parts(const pb::ObjectUpload& expected, const std::stop_token& stop) const;
+  // Sets the ETags in `marker`. Throws unless the prefix has its objects, and others only of `replaced_ids`.
+  void check_objects(const std::set<std::uint64_t>& replaced_ids, pb::ExportMarker& marker) const;
+  void require_no_marker() const;
+  void write_marker(const pb::ObjectGeneration& generation, pb::ExportMarker marker) const;
   void abort_uploads(std::uint64_t generation_id) const;
   // Deletes the objects of these generations, except those that _SUCCESS names.
   void delete_unpublished_objects(std::set<std::uint64_t> generation_ids) const;

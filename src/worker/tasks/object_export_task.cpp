@@ -26,11 +26,14 @@ void run_object_export_step(TaskRun& run, pb::ExportResult& result, const std::s
       *result.mutable_objects() = prefix.inspect();
       return;
     case pb::ExportTask::prepare:
-      return result.mutable_objects()->set_marker_upload_id(prefix.start_marker_upload());
+      *result.mutable_objects()->mutable_generation() = prefix.start_marker_uploads(task.objects());
+      return;
     case pb::ExportTask::write:
       return upload_export_objects(run, *client, url, stop);
+    case pb::ExportTask::check:
+      return prefix.check_uploads(task.objects());
     case pb::ExportTask::remove:
-      return prefix.remove_replaced_export(task.objects());
+      return prefix.remove_replaced_marker(task.objects());
     case pb::ExportTask::seal:
       return prefix.complete_uploads(task.objects());
     case pb::ExportTask::publish:

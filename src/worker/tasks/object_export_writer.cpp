@@ -67,8 +67,9 @@ std::vector<ExportPiece> cut_objects(const pb::DatasetTaskSpec& spec, const Uplo
   std::map<std::uint32_t, std::uint64_t> offsets_by_disk;
   std::multimap<std::uint64_t, ExportPiece> pieces_by_offset;
   for (const pb::Section& section : spec.export_().sections()) {
-    const auto& replicas = section.content().files(0).replicas();
-    std::uint64_t& offset = offsets_by_disk[replicas.empty() ? 0 : replicas[0].disk_index()];
+    const auto& files = section.content().files();
+    const bool has_replica = !files.empty() && !files[0].replicas().empty();
+    std::uint64_t& offset = offsets_by_disk[has_replica ? files[0].replicas(0).disk_index() : 0];
     for (const ExportPiece& piece :
          cut_section(section, divide_rounding_up(section.record_count() * spec.record_size(), object_bytes))) {
       pieces_by_offset.emplace(std::exchange(offset, offset + piece.record_count), piece);

@@ -4,6 +4,8 @@ import random
 
 import pytest
 
+from harness.exports import list_export_directories, list_exported_files
+from harness.feeds import write_payment_schema
 from harness.object_store import ROOT
 from harness.program import EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
 from harness.records import assert_same_records, compute_checksum, make_records, sort_records
@@ -45,6 +47,15 @@ def test_empty_dataset_has_only_a_marker(cluster, bucket):
     cluster.put_bytes("data", b"")
     cluster.run("export", "data", f"{ROOT}/empty")
     assert bucket.read_export("empty") == []
+
+
+def test_empty_dataset_as_csv_has_its_header(cluster, bucket, tmp_path):
+    cluster.put_bytes("data", b"", "--schema", write_payment_schema(tmp_path))
+    cluster.run("export", "data", f"{ROOT}/header", "--format", "csv")
+    assert [parse_csv(data) for data in bucket.read_export("header")] == [[["id", "shop", "amount"]]]
+    cluster.run("export", "data", "header", "--format", "csv")
+    (path,) = list_exported_files(list_export_directories(cluster, "header"))
+    assert parse_csv(path.read_bytes()) == [["id", "shop", "amount"]]
 
 
 @pytest.mark.parametrize("name", ["notes.txt", "_SUCCESS", "below/part-0000000-000000000000000.dat"])

@@ -115,14 +115,35 @@ def test_failed_export_leaves_nothing(start_s3_cluster, store, bucket, operation
     assert_complete_export(bucket)
 
 
-def test_failed_replacement_keeps_the_old_export(cluster, store, bucket):
+@pytest.mark.parametrize(
+    "operation, name, deletes_marker",
+    [("upload_part", "part-", False), ("list_parts", "part-", False), ("complete", "part-", True),
+     ("upload_part", "_SUCCESS", True)],
+)
+def test_failed_replacement_keeps_the_old_export(cluster, store, bucket, operation, name, deletes_marker):
     cluster.run("export", "data", f"{ROOT}/night")
-    old_objects = dict(store.objects)
-    is_selected = select_requests("upload_part")
-    store.intercept = lambda request: make_error(403, "Denied") if is_selected(request) else store.carry_out(request)
+    old_contents = {key: stored.data for key, stored in store.objects.items()}
+    is_selected = select_requests(operation, name)
+    # The first part of _SUCCESS is that of the rollback.
+    counter = itertools.count()
+    store.intercept = lambda request: (
+        make_error(403, "Denied") if is_selected(request) and next(counter) else store.carry_out(request)
+    )
     cluster.run(*EXPORT, "--replace", expected_exit_code=EXIT_FAILED)
+    wait_until(lambda: store.objects.keys() == old_contents.keys(), "only the old export remains")
     assert_complete_export(bucket)
-    assert store.objects == old_objects
+    assert {key: stored.data for key, stored in store.objects.items()} == old_contents
+    assert (("delete", "night/_SUCCESS") in store.history) == deletes_marker
+
+
+def test_replacement_deletes_the_old_objects_last_and_never_beside_a_marker(cluster, store, bucket):
+    cluster.run("export", "data", f"{ROOT}/night")
+    store.history.clear()
+    cluster.run(*EXPORT, "--replace")
+    changes = [(action, key.endswith("_SUCCESS")) for action, key in store.history if action in ("delete", "complete")]
+    expected_changes = [("delete", True), ("complete", False), ("delete", False), ("complete", True)]
+    assert [change for change, _ in itertools.groupby(changes)] == expected_changes
+    assert_complete_export(bucket)
 
 
 def test_object_that_appears_during_a_replacement_keeps_the_old_export(cluster, store, bucket):
@@ -218,6 +239,7 @@ def test_export_survives_a_lost_worker(start_s3_cluster, store, bucket, operatio
         ("upload_part", "part-", False),
         ("delete", "_SUCCESS", True),
         ("complete", "part-", True),
+        ("delete", "part-", True),
         ("complete", "_SUCCESS", False),
         ("complete", "_SUCCESS", True),
     ],
