@@ -273,6 +273,8 @@ void ExchangeSession::publish_status() {
     if (factor > 0 && (status.min_capacity_factor == 0 || factor < status.min_capacity_factor))
       status.min_capacity_factor = factor;
     if (!peers_[index].sender.is_marker_acknowledged()) status.delivered_marker = status_.delivered_marker;
+    if (receiver_.is_broken(index)) status.page_loss_member_indexes.push_back(index);
+    if (peers_[index].connection && silence_detector_.is_stalled(index)) status.stalled_member_indexes.push_back(index);
     if (receiver_.is_broken(index) || silence_detector_.is_unreachable(index)) {
       status.unreachable_member_indexes.push_back(index);
       if (!std::ranges::binary_search(status_.unreachable_member_indexes, index)) log_unreachable_peer(index);

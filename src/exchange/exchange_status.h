@@ -15,6 +15,10 @@ struct ExchangeStatus {
   // Ascending. The members with which pages were lost or corrupted, or that have been silent for the failure
   // timeout while an answer was due. Back-pressure is not silence. A silent member that answers again leaves the list.
   std::vector<std::uint32_t> unreachable_member_indexes;
+  // Those of them whose pages were lost or corrupted. Waiting cannot complete another step.
+  std::vector<std::uint32_t> page_loss_member_indexes;
+  // The members whose open connection has been silent for the failure timeout, even if they answer on new ones.
+  std::vector<std::uint32_t> stalled_member_indexes;
   // The lowest value that a member has passed to Exchange::announce_capacity(), or zero if none has.
   double min_capacity_factor = 0;
 

@@ -71,6 +71,11 @@ void SilenceDetector::extend_timeout(std::uint32_t peer_index) {
   peer.connection_probe_tick = peer.silent_tick_count + kTicksBeforeProbe;
 }
 
+bool SilenceDetector::is_stalled(std::uint32_t peer_index) const {
+  const Peer& peer = peers_[peer_index];
+  return peer.probe_tick != 0 && peer.silent_tick_count >= peer.probe_tick + kTicksAfterProbe;
+}
+
 bool SilenceDetector::is_unreachable(std::uint32_t peer_index) const {
   const Peer& peer = peers_[peer_index];
   return peer.probe_tick != 0 && peer.silent_tick_count >= peer.timeout_tick;

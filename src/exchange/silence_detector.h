@@ -31,6 +31,8 @@ class SilenceDetector {
   void extend_timeout(std::uint32_t peer_index);
   bool is_silent(std::uint32_t peer_index) const { return peers_[peer_index].silent_tick_count > 0; }
 
+  // Returns whether the peer would be unreachable without extend_timeout().
+  bool is_stalled(std::uint32_t peer_index) const;
   bool is_unreachable(std::uint32_t peer_index) const;
 
  private:

@@ -35,11 +35,11 @@ pb::RoundProgress::Phase RoundMembers::get_phase() const {
   return static_cast<pb::RoundProgress::Phase>(stage);
 }
 
-std::vector<BrokenLink> RoundMembers::list_broken_links() const {
+std::vector<BrokenLink> RoundMembers::list_broken_links(PeerList get_peers) const {
   std::vector<BrokenLink> links;
   for (std::uint32_t index = 0; index < get_count(); ++index) {
     if (!is_active(index)) continue;
-    for (const std::uint32_t peer : get_progress(index).unreachable_member_indexes()) {
+    for (const std::uint32_t peer : (get_progress(index).*get_peers)()) {
       if (peer != index && peer < get_count() && is_active(peer)) links.emplace_back(index, peer);
     }
   }

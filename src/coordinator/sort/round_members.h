@@ -30,8 +30,9 @@ class RoundMembers {
   pb::RoundProgress::Phase get_phase() const;
   bool has_all_results() const { return stage_counts_[kResultStage] == active_count_; }
 
-  // Returns the links between active members that one of the two reports as broken.
-  std::vector<BrokenLink> list_broken_links() const;
+  using PeerList = const google::protobuf::RepeatedField<std::uint32_t>& (pb::RoundProgress::*)() const;
+  // Returns the links from each active member to the active members in that list of its progress.
+  std::vector<BrokenLink> list_broken_links(PeerList get_peers = &pb::RoundProgress::unreachable_member_indexes) const;
   // Returns what it would cost if the member left: 0 if its range is finished, 1 if the range has to be redone, and 2
   // or 3 if also no other member could scan its files.
   int get_departure_cost(std::uint32_t index) const;

@@ -168,8 +168,10 @@ void RoundMachine::fill_progress(pb::RoundProgress& progress) const {
   progress.set_abandonment_reason(abandonment_reason_);
   sender_.fill_progress(progress);
   if (update_.is_truncated()) return;
-  const auto& member_indexes = status_.unreachable_member_indexes;
-  progress.mutable_unreachable_member_indexes()->Add(member_indexes.begin(), member_indexes.end());
+  const auto add_indexes = [](const auto& indexes, auto* field) { field->Add(indexes.begin(), indexes.end()); };
+  add_indexes(status_.unreachable_member_indexes, progress.mutable_unreachable_member_indexes());
+  add_indexes(status_.page_loss_member_indexes, progress.mutable_page_loss_member_indexes());
+  add_indexes(status_.stalled_member_indexes, progress.mutable_stalled_member_indexes());
 }
 
 }  // namespace pipesort::worker

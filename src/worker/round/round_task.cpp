@@ -29,7 +29,10 @@ exchange::ExchangeOptions make_exchange_options(Round& round) {
       // queue.
       .link_bytes_per_second = round.get_network_bytes_per_second(),
       .on_change = [&round](exchange::ExchangeStatus status) {
-        for (std::uint32_t& index : status.unreachable_member_indexes) index = round.peer_indexes[index];
+        for (std::vector<std::uint32_t>* indexes :
+             {&status.unreachable_member_indexes, &status.page_loss_member_indexes, &status.stalled_member_indexes}) {
+          for (std::uint32_t& index : *indexes) index = round.peer_indexes[index];
+        }
         round.state.modify([&](RoundState& state) { state.machine.apply_exchange_status(status); });
         round.context.notify();
       }};

@@ -86,6 +86,7 @@ TEST_F(ExchangeFaultTest, LostPagesAreReportedAndPreventTheSeal) {
   exchanges[1]->send(0, create_random_buffer(options.page_size, 1));
   finish_sending();
   EXPECT_TRUE(wait_until_unreachable(0, 1));
+  EXPECT_THAT(exchanges[0]->get_status().page_loss_member_indexes, ElementsAre(1));
   EXPECT_FALSE(exchanges[0]->get_status().is_sealed());
   EXPECT_FALSE(exchanges[1]->get_status().is_delivered());
 }
@@ -108,6 +109,8 @@ TEST_F(ExchangeFaultTest, PartitionIsReportedUntilItHeals) {
   finish_sending();
   EXPECT_TRUE(wait_until_unreachable(1, 0));
   EXPECT_TRUE(wait_until_unreachable(0, 1));
+  EXPECT_THAT(exchanges[0]->get_status().stalled_member_indexes, ElementsAre(1));
+  EXPECT_THAT(exchanges[0]->get_status().page_loss_member_indexes, IsEmpty());
   EXPECT_THAT(exchanges[2]->get_status().unreachable_member_indexes, IsEmpty());
   proxy->is_paused = false;
   EXPECT_TRUE(start_receiving(0).get() == expected_pages);

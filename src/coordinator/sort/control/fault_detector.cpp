@@ -64,8 +64,7 @@ std::vector<BrokenLink> FaultDetector::collect_broken_links() {
   links = link_history_.confirm_links(links, context_.get_seconds(), [&](std::uint32_t index) {
     // Behind a congested link, single connections stall in TCP's exponential backoff.
     if (slow_detector_.is_congested(index)) return (kMaxTimeoutFactor - 1) * timeout_seconds;
-    return std::max(membership.get_timeout_seconds(members_.get_name(index)) - timeout_seconds,
-                    needs_evidence ? kTieDelayFraction * timeout_seconds : 0);
+    return std::max(get_overload_seconds(index), needs_evidence ? kTieDelayFraction * timeout_seconds : 0);
   });
   // A member that neither a peer nor the coordinator can reach has crashed.
   std::set<std::uint32_t> excluded_indexes = faulty_indexes_;
@@ -90,8 +89,56 @@ void FaultDetector::check_links() {
   const double delay_seconds = kEvictionDelayFraction * context_.get_options().failure_timeout_seconds;
   if (context_.get_seconds() - *broken_link_seconds_ < delay_seconds) return;
   broken_link_seconds_.reset();
+  evict_members(links);
+}
+
+// Another direct round costs a scan, so such a round waits for a stalled connection until its link counts as broken.
+std::vector<BrokenLink> FaultDetector::collect_stalled_links() {
+  if (progress_.round().kind() == pb::direct_round) return {};
+  std::vector<BrokenLink> links = members_.list_broken_links(&pb::RoundProgress::stalled_member_indexes);
+  // check_links() evicts a member that answers on no connection, but does so late if congestion may be the cause.
+  std::erase_if(links, [this](const BrokenLink& link) {
+    return std::ranges::binary_search(members_.get_progress(link.first).unreachable_member_indexes(), link.second) &&
+           !slow_detector_.is_congested(link.first) && !slow_detector_.is_congested(link.second);
+  });
+  return stall_history_.confirm_links(links, context_.get_seconds(),
+                                      std::bind_front(&FaultDetector::get_overload_seconds, this));
+}
+
+bool FaultDetector::check_connections() {
+  std::vector<BrokenLink> links = members_.list_broken_links(&pb::RoundProgress::page_loss_member_indexes);
+  const bool has_lost_pages = !links.empty();
+  std::ranges::copy(collect_stalled_links(), std::back_inserter(links));
+  if (links.empty() || has_faulty_members()) return false;
+  std::vector<BrokenLink> repeated_links;
+  std::ranges::copy_if(links, std::back_inserter(repeated_links), [this](const BrokenLink& link) {
+    return has_failed_connection(link.first) || has_failed_connection(link.second);
+  });
+  if (!repeated_links.empty()) {
+    evict_members(repeated_links);
+    return false;
+  }
+  for (const auto& [reporter, peer] : links) {
+    for (const std::uint32_t index : {reporter, peer}) get_worker_faults(index).set_has_failed_connection(true);
+  }
+  progress_.set_last_fault(fmt::format("the connection from worker {} to worker {} has {}",
+                                       members_.get_name(links.front().second), members_.get_name(links.front().first),
+                                       has_lost_pages ? "lost or corrupted pages" : "stalled"));
+  context_.add_event("connection_failed", progress_.last_fault());
+  return true;
+}
+
+double FaultDetector::get_overload_seconds(std::uint32_t index) const {
+  return context_.get_membership().get_timeout_seconds(members_.get_name(index)) -
+         context_.get_options().failure_timeout_seconds;
+}
+
+void FaultDetector::evict_members(std::span<const BrokenLink> links) {
+  // Outweighs every difference between the other costs.
+  constexpr int kSuspicionCost = -5;
   const auto get_cost = [this](std::uint32_t index) {
-    return slow_detector_.is_suspect(index) ? -1 : members_.get_departure_cost(index);
+    return (slow_detector_.is_suspect(index) ? -1 : members_.get_departure_cost(index)) +
+           (has_failed_connection(index) ? kSuspicionCost : 0);
   };
   for (const std::uint32_t index : choose_evictions(links, get_cost)) {
     get_worker_faults(index).set_evicted_incarnation(progress_.round().members(static_cast<int>(index)).incarnation());
@@ -121,6 +168,11 @@ void FaultDetector::add_fault(std::uint32_t index, const std::string& event_kind
   }
   progress_.set_last_fault(fmt::format("worker {} leaves the round: {}", members_.get_name(index), reason));
   context_.add_event(event_kind, progress_.last_fault());
+}
+
+bool FaultDetector::has_failed_connection(std::uint32_t index) const {
+  const auto faults = progress_.worker_faults().find(members_.get_name(index));
+  return faults != progress_.worker_faults().end() && faults->second.has_failed_connection();
 }
 
 pb::WorkerFaults& FaultDetector::get_worker_faults(std::uint32_t index) {

@@ -29,6 +29,8 @@ class FaultDetector {
   // Call these on each tick. Broken links do not matter to a truncated round.
   void check_slow_members();
   void check_links();
+  // Returns whether the round has to end because a connection between two live members has failed.
+  bool check_connections();
   // Makes the member leave, and later rounds avoid it. Returns false instead if the job needs it.
   bool try_add_slow_member(std::uint32_t index, const std::string& reason);
 
@@ -39,9 +41,14 @@ class FaultDetector {
  private:
   // Returns the confirmed ones between members without another fault.
   std::vector<BrokenLink> collect_broken_links();
+  std::vector<BrokenLink> collect_stalled_links();
+  // Returns how much longer than configured the member's timeouts are because of overload.
+  double get_overload_seconds(std::uint32_t index) const;
+  void evict_members(std::span<const BrokenLink> links);
   void handle_crash(std::uint32_t index, std::uint32_t reporter_index);
   void add_fault(std::uint32_t index, const std::string& event_kind, const std::string& reason);
   pb::WorkerFaults& get_worker_faults(std::uint32_t index);
+  bool has_failed_connection(std::uint32_t index) const;
 
   ResumableJobContext& context_;
   pb::SortProgress& progress_;
@@ -49,6 +56,7 @@ class FaultDetector {
   std::set<std::uint32_t> faulty_indexes_;
   SlowMemberDetector slow_detector_;
   BrokenLinkHistory link_history_;
+  BrokenLinkHistory stall_history_;
   // When each member was first found without connections.
   std::map<std::uint32_t, double> crash_seconds_;
   // Since when some link between members without another fault has been broken.

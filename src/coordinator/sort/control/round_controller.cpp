@@ -149,6 +149,7 @@ void RoundController::handle_tick() {
   if (context_.get_membership().is_awaiting_workers()) return;
   fault_detector_.check_slow_members();
   if (has_ranges() && balancer_.check_balance()) truncate();
+  if (!plan_.is_truncated() && fault_detector_.check_connections()) end_early();
   if (!plan_.is_truncated()) fault_detector_.check_links();
   if (!fault_detector_.has_faulty_members()) {
     advise_members();
