@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "coordinator/jobs/batch_output.h"
 #include "coordinator/jobs/ingest_layout.h"
 #include "coordinator/tasks/file_replicas.h"
 
@@ -11,8 +12,6 @@ namespace {
 
 // The latency of a network file system or an object store needs so many.
 constexpr std::uint32_t kExternalStreamCount = 16;
-// What one stream decodes at least, with the slowest format.
-constexpr double kStreamBytesPerSecond = 200e6;
 constexpr std::size_t kSampleRecordBytes = 2 * kMiB;
 constexpr std::size_t kSmallSampleCount = 16;
 
@@ -27,28 +26,9 @@ bool needs_estimate(const ImportSource& source) { return source.encoding && !sou
 
 // One stream for each disk reads it without seeks. Fast disks need more, for their processors.
 std::uint32_t choose_stream_count(const pb::ConvertTask& task, const pb::NodeHardware& hardware) {
-  double bytes_per_second = 0;
-  for (const pb::DiskRates& disk : hardware.disks()) bytes_per_second += disk.write_bytes_per_second();
-  const double count = std::min<double>(std::ceil(bytes_per_second / kStreamBytesPerSecond), hardware.thread_count());
   const bool is_external = task.batches(0).pieces(0).holders(0).imported().is_external();
-  return std::max<std::uint32_t>({static_cast<std::uint32_t>(count), static_cast<std::uint32_t>(hardware.disks_size()),
+  return std::max<std::uint32_t>({count_saturating_streams(hardware), static_cast<std::uint32_t>(hardware.disks_size()),
                                   is_external ? kExternalStreamCount : 2});
-}
-
-// All workers are in the same layout at about the same time, which their rows need.
-void assign_parity_layouts(pb::ConvertTask& task) {
-  const std::uint64_t batch_count = task.batches_size();
-  // The batches that run at once share their layouts.
-  const std::uint64_t wave_count = divide_rounding_up(batch_count, task.stream_count());
-  for (std::uint64_t index = 0; index < batch_count; ++index) {
-    auto& segments = *task.mutable_batches(static_cast<int>(index))->mutable_segments();
-    // The later half is spare.
-    const std::uint64_t count = divide_rounding_up(segments.size(), 2);
-    for (int rank = 0; rank < segments.size(); ++rank) {
-      const std::uint64_t position = index / task.stream_count() * count + std::min<std::uint64_t>(rank, count - 1);
-      segments[rank].set_layout_index(position * task.parity().layout_count() / (wave_count * count));
-    }
-  }
 }
 
 }  // namespace
@@ -77,13 +57,7 @@ pb::ConvertTask::Batch& ConversionTasks::add_batch(const std::string& reader, st
 
 void ConversionTasks::add_batch(std::size_t index, const ConversionBatch& batch) {
   pb::ConvertTask::Batch& entry = add_batch(batch.reader, index, batch.pieces);
-  for (const ConversionSegment& segment : batch.segments) {
-    pb::ConvertTask::Segment& message = *entry.add_segments();
-    message.set_max_record_count(segment.max_record_count);
-    message.set_max_stripe_record_count(segment.get_max_stripe_record_count());
-    for (const pb::DataFile& file : segment.files)
-      add_holder_addresses(specs_.at(batch.reader), workers_, *message.add_files() = file);
-  }
+  *entry.mutable_segments() = describe_segments(batch, workers_, specs_.at(batch.reader));
 }
 
 TaskSpecs ConversionTasks::take_specs(const pb::ConvertTask& options) {
@@ -132,7 +106,7 @@ void estimate_record_counts(const TaskOutcomes& samples, const pb::ImportRequest
   std::map<std::size_t, Ratio> ratios_by_source;
   std::map<EncodingKey, Ratio> ratios_by_encoding;
   for (const auto& [worker, outcome] : samples) {
-    for (const pb::ConvertedBatch& sample : outcome.report.dataset_result().converted_batches()) {
+    for (const pb::BatchResult& sample : outcome.report.dataset_result().batch_results()) {
       if (!sample.failure().empty() || sample.consumed_bytes() == 0) continue;
       for (Ratio* ratio :
            {&ratios_by_source[sample.index()], &ratios_by_encoding[get_encoding_key(sources.at(sample.index()))]}) {

@@ -48,7 +48,7 @@ void compare_mirrors(const std::vector<ImportSource>& sources, const TaskOutcome
   for (const auto& [worker, scan] : scans) {
     const pb::DatasetTaskResult& result = scan.report.dataset_result();
     for (const pb::SectionResult& section : result.sections()) add_tally(worker, section.index(), section.tally());
-    for (const pb::ConvertedBatch& batch : result.converted_batches())
+    for (const pb::BatchResult& batch : result.batch_results())
       add_tally(worker, batch.index(), batch.segments().empty() ? pb::Tally() : batch.segments(0).tally());
   }
 }

@@ -2,10 +2,13 @@
 
 namespace pipesort::worker {
 
-SegmentWriter::SegmentWriter(TaskRun& run, const pb::ConvertTask::Segment& segment, std::uint64_t stripe_record_count,
-                             UnitFileWriter::Options file_options)
+SegmentWriter::SegmentWriter(TaskRun& run, const pb::OutputSegment& segment, std::uint64_t stripe_record_count,
+                             UnitFileWriter::Options file_options, const std::vector<record::KeyField>& key)
     : run_(run), segment_(segment), file_options_(std::move(file_options)) {
   partition_.set_stripe_record_count(stripe_record_count);
+  if (key.empty() || segment.files().empty()) return;
+  order_checker_.emplace(file_options_.record_size, key);
+  index_writer_.emplace(run.get_context().storage, run.get_file_info(/*file_id=*/0, segment.max_record_count()), key);
 }
 
 void SegmentWriter::append(Buffer stripe, const std::stop_token& stop) {
@@ -13,6 +16,8 @@ void SegmentWriter::append(Buffer stripe, const std::stop_token& stop) {
   // The ordinals make it differ between mirrors whose records are in another order.
   if (segment_.files().empty()) return tally_.add_consecutive(stripe.get_bytes(), record_size, tally_.record_count);
   tally_.add_without_ordinals(stripe.get_bytes(), record_size);
+  if (order_checker_) order_checker_->check_without_ordinals(stripe.get_bytes());
+  if (index_writer_) index_writer_->add_records(stripe.get_bytes());
   const int index = partition_.stripe_file_indexes_size() % segment_.files_size();
   partition_.add_stripe_file_indexes(index);
   if (index == partition_.files_size()) open_file();
@@ -22,6 +27,7 @@ void SegmentWriter::append(Buffer stripe, const std::stop_token& stop) {
 }
 
 void SegmentWriter::start_finish(const std::stop_token& stop) {
+  if (index_writer_) index_writer_->end_partition();
   for (int index = 0; index < partition_.files_size(); ++index) {
     run_file_step(index, [&](File& file) {
       if (const auto frames = file.units->append_rest(stop))
@@ -33,8 +39,16 @@ void SegmentWriter::start_finish(const std::stop_token& stop) {
 }
 
 pb::Partition SegmentWriter::finish(const std::stop_token& stop) {
-  for (int index = 0; index < partition_.files_size(); ++index)
-    run_file_step(index, [&](File& file) { file.writer->finish(stop); });
+  for (int index = 0; index < partition_.files_size(); ++index) {
+    run_file_step(index, [&](File& file) {
+      *partition_.mutable_files(index)->mutable_replicas() = file.writer->finish(stop).replicas();
+    });
+  }
+  if (index_writer_) index_writer_->finish({&partition_, 1}, stop);
+  if (order_checker_) {
+    partition_.set_first_key(order_checker_->get_first_key());
+    partition_.set_last_key(order_checker_->get_last_key());
+  }
   *partition_.mutable_tally() = tally_.to_message();
   return std::move(partition_);
 }

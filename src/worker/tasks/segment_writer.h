@@ -2,27 +2,30 @@
 
 #include <deque>
 
+#include "record/order_checker.h"
 #include "record/tally.h"
+#include "storage/partition/key_index_writer.h"
 #include "worker/tasks/task_run.h"
 #include "worker/tasks/unit_file_writer.h"
 
 namespace pipesort::worker {
 
-// Writes one segment of a conversion as stripes, which its files take in turn. A file whose write fails is reported to
+// Writes one segment of a batch as stripes, which its files take in turn. A file whose write fails is reported to
 // the task, and the others continue. Not thread-safe.
 class SegmentWriter {
  public:
   // `segment` must outlive the writer. It completes the parity source of `file_options` for each file.
-  SegmentWriter(TaskRun& run, const pb::ConvertTask::Segment& segment, std::uint64_t stripe_record_count,
-                UnitFileWriter::Options file_options);
+  // Unless `key` is empty, the segment gets key indexes, and its first and last key.
+  SegmentWriter(TaskRun& run, const pb::OutputSegment& segment, std::uint64_t stripe_record_count,
+                UnitFileWriter::Options file_options, const std::vector<record::KeyField>& key);
 
   std::uint64_t get_record_count() const { return tally_.record_count; }
 
-  // Only the last stripe may be short. Throws CancelledError.
+  // Only the last stripe may be short. Throws ProofError if the records are out of order, and CancelledError.
   void append(Buffer stripe, const std::stop_token& stop);
   // Starts to sync the files, without waiting.
   void start_finish(const std::stop_token& stop);
-  // Requires start_finish(). Returns the segment as pb::ConvertedBatch has it. Throws CancelledError.
+  // Requires start_finish(). Returns the segment as pb::BatchResult has it. Throws CancelledError.
   pb::Partition finish(const std::stop_token& stop);
 
  private:
@@ -37,12 +40,15 @@ class SegmentWriter {
   void run_file_step(int index, const std::function<void(File&)>& write);
 
   TaskRun& run_;
-  const pb::ConvertTask::Segment& segment_;
+  const pb::OutputSegment& segment_;
   UnitFileWriter::Options file_options_;
   // Those that have a stripe.
   std::deque<File> files_;
   pb::Partition partition_;
   record::Tally tally_;
+  // These two are present with a key and files.
+  std::optional<record::OrderChecker> order_checker_;
+  std::optional<storage::KeyIndexWriter> index_writer_;
 };
 
 }  // namespace pipesort::worker

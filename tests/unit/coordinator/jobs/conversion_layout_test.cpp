@@ -38,17 +38,17 @@ ConversionLoads place_encoded_sources(const std::vector<ImportSource>& sources) 
     nodes.push_back({std::to_string(index), std::to_string(index), {0, 1, 2}});
   std::vector<ConversionBatch> batches =
       cut_conversion_batches(sources, make_conversion_request(), kConversionBatchRecordCount);
-  std::vector<ConversionBatch*> pending;
+  std::vector<OutputBatch*> pending;
   for (ConversionBatch& batch : batches)
-    cut_conversion_segments(*pending.emplace_back(&batch), kConversionBatchRecordCount, 2);
-  ConversionLoads loads{place_conversion_batches(pending, sources, ReplicaPlacement(nodes))};
+    cut_output_segments(*pending.emplace_back(&batch), kConversionBatchRecordCount, 2);
+  ConversionLoads loads{place_output_batches(pending, ReplicaPlacement(nodes))};
   std::map<DiskId, double> counts;
   double total_count = 0;
   for (const ConversionBatch& batch : batches) {
     loads.moved_batch_count +=
         batch.reader == sources[batch.pieces.front().source_index].holders.front().worker() ? 0 : 1;
     total_count += static_cast<double>(batch.record_count);
-    for (const ConversionSegment& segment : batch.segments) {
+    for (const OutputSegment& segment : batch.segments) {
       EXPECT_FALSE(segment.files.empty());
       for (const pb::DataFile& file : segment.files) {
         counts[{file.replicas(0).worker(), file.replicas(0).disk_index()}] +=
@@ -99,15 +99,15 @@ TEST(ConversionLayoutTest, PlainFileIsCutBetweenRecordsOrRefusedAtOnce) {
 }
 
 TEST(ConversionLayoutTest, SecondReadKeepsTheBoundsOfWrittenSegments) {
-  ConversionBatch batch{.record_count = 30};
-  cut_conversion_segments(batch, 10, /*margin=*/2);
+  OutputBatch batch{.record_count = 30};
+  cut_output_segments(batch, 10, /*margin=*/2);
   ASSERT_EQ(batch.segments.size(), 5);
   batch.segments[1].written.emplace();
   batch.is_counted = true;
   batch.record_count = 47;
-  cut_conversion_segments(batch, 9, /*margin=*/2);
+  cut_output_segments(batch, 9, /*margin=*/2);
   std::vector<std::uint64_t> counts;
-  for (const ConversionSegment& segment : batch.segments) counts.push_back(segment.max_record_count);
+  for (const OutputSegment& segment : batch.segments) counts.push_back(segment.max_record_count);
   EXPECT_EQ(counts, (std::vector<std::uint64_t>{10, 10, 9, 9, 9}));
 }
 

@@ -1,4 +1,4 @@
-#include "client/key_search.h"
+#include "storage/partition/partition_search.h"
 
 #include <algorithm>
 
@@ -9,7 +9,7 @@
 #include "util/clock.h"
 #include "util/logging.h"
 
-namespace pipesort::client {
+namespace pipesort::storage {
 namespace {
 
 constexpr std::size_t kMaxCachedReadCount = 16'384;
@@ -19,7 +19,7 @@ constexpr std::chrono::seconds kMinTimeoutDuration{1};
 }  // namespace
 
 // What is known about the number of records that precede the start or the end of a key range.
-struct KeySearch::Bound {
+struct PartitionSearch::Bound {
   std::function<bool(std::string_view key)> is_preceded_by;
   std::uint64_t min_count = 0;
   std::uint64_t max_count = 0;
@@ -54,19 +54,18 @@ struct KeySearch::Bound {
   }
 };
 
-KeySearch::KeySearch(const pb::Manifest& manifest, RecordFetcher fetch_records, FrameLocator locate_frames)
-    : manifest_(manifest),
-      record_size_(manifest.header().record_size()),
-      fields_(record::convert_key_fields(manifest.header().key())),
+PartitionSearch::PartitionSearch(const pb::DatasetHeader& header, RecordFetcher fetch_records,
+                                 FrameLocator locate_frames)
+    : dataset_name_(header.name()),
+      record_size_(header.record_size()),
+      fields_(record::convert_key_fields(header.key())),
       fetch_records_(std::move(fetch_records)),
       locate_frames_(std::move(locate_frames)) {}
 
-FoundRecords KeySearch::find_records(const KeyRange& range, int partition_index, const std::stop_token& stop) {
-  const pb::Partition& partition = manifest_.partitions(partition_index);
-  if (!range.overlaps(partition)) return {{partition_index}};
-  const std::uint64_t record_count = storage::count_records(partition);
-  Bounds bounds = {Bound{std::bind_front(&KeyRange::precedes_start, &range), 0, record_count},
-                   Bound{std::bind_front(&KeyRange::precedes_end, &range), 0, record_count}};
+SearchResult PartitionSearch::find_records(const KeyBounds& range, const pb::Partition& partition,
+                                           const std::stop_token& stop) {
+  const std::uint64_t record_count = count_records(partition);
+  Bounds bounds = {Bound{range.precedes_start, 0, record_count}, Bound{range.precedes_end, 0, record_count}};
   for (Bound& bound : bounds) {
     bound.add_key(0, partition.first_key());
     bound.add_key(record_count - 1, partition.last_key());
@@ -90,20 +89,21 @@ FoundRecords KeySearch::find_records(const KeyRange& range, int partition_index,
       for (Bound& bound : bounds) bound.add_key(middle, key);
     }
   }
-  FoundRecords found;
+  SearchResult found;
   const bool is_whole_partition = inner_bounds.empty() && start.max_count == 0 && end.min_count == record_count;
   if (is_short(start, end) && !is_whole_partition) {
     found.content = resolve_bounds(partition, bounds, stop);
   } else {
     for (Bound* bound : inner_bounds) resolve_bounds(partition, {bound, 1}, stop);
   }
-  found.range = {partition_index, start.min_count, subtract_saturating(end.min_count, start.min_count)};
+  found.first_record = start.min_count;
+  found.record_count = subtract_saturating(end.min_count, start.min_count);
   return found;
 }
 
-void KeySearch::narrow_by_index(const pb::Partition& partition, const pb::KeyIndex& index, Bounds& bounds,
-                                const std::stop_token& stop) {
-  const storage::KeyIndexLayout layout(fields_, index);
+void PartitionSearch::narrow_by_index(const pb::Partition& partition, const pb::KeyIndex& index, Bounds& bounds,
+                                      const std::stop_token& stop) {
+  const KeyIndexLayout layout(fields_, index);
   const std::uint64_t stride = index.stride_record_count();
   // Reads `count` keys from position `first` of the file on. They belong to every `step`-th record from `first_record`
   // on.
@@ -136,16 +136,16 @@ void KeySearch::narrow_by_index(const pb::Partition& partition, const pb::KeyInd
     }
   } catch (const UnavailableError& error) {
     spdlog::debug("key_index_unreadable error={}", quote_log_value(error.what()));
-    const bool is_bad_replica = dynamic_cast<const storage::RemoteReplicaError*>(&error) != nullptr;
+    const bool is_bad_replica = dynamic_cast<const RemoteReplicaError*>(&error) != nullptr;
     if (is_bad_replica || Clock::now() - start_time < kMinTimeoutDuration) return;
     const MutexLock lock(mutex_);
     for (const pb::Replica& replica : index.file().replicas()) silent_workers_.insert(replica.worker());
   }
 }
 
-std::future<void> KeySearch::start_locating_frames(const pb::Partition& partition, const pb::KeyIndex& index,
-                                                   std::uint64_t first_key, std::uint64_t key_count,
-                                                   const std::stop_token& stop) {
+std::future<void> PartitionSearch::start_locating_frames(const pb::Partition& partition, const pb::KeyIndex& index,
+                                                         std::uint64_t first_key, std::uint64_t key_count,
+                                                         const std::stop_token& stop) {
   if (!locate_frames_ || !partition.files(0).has_frames()) return {};
   const MutexLock lock(mutex_);
   if (located_leaves_.size() == kMaxCachedReadCount) located_leaves_.clear();
@@ -156,8 +156,8 @@ std::future<void> KeySearch::start_locating_frames(const pb::Partition& partitio
                     key_count * stride + 1, stop);
 }
 
-std::shared_future<std::string> KeySearch::fetch_index_bytes(const pb::DataFile& file, std::uint64_t offset,
-                                                             std::size_t size, const std::stop_token& stop) {
+std::shared_future<std::string> PartitionSearch::fetch_index_bytes(const pb::DataFile& file, std::uint64_t offset,
+                                                                   std::size_t size, const std::stop_token& stop) {
   const MutexLock lock(mutex_);
   const auto is_silent = [&](const pb::Replica& replica)
                              REQUIRES(mutex_) { return silent_workers_.contains(replica.worker()); };
@@ -169,15 +169,15 @@ std::shared_future<std::string> KeySearch::fetch_index_bytes(const pb::DataFile&
   return bytes = std::async(std::launch::deferred, [=, this, &file] {
            const std::uint64_t first_record = offset / record_size_;
            const std::uint64_t record_count = divide_rounding_up(offset + size, record_size_) - first_record;
-           return fetch_records_(storage::make_single_file_partition(file), first_record, record_count, stop)
+           return fetch_records_(make_single_file_partition(file), first_record, record_count, stop)
                .substr(offset % record_size_, size);
          });
 }
 
-std::string KeySearch::resolve_bounds(const pb::Partition& partition, std::span<Bound> bounds,
-                                      const std::stop_token& stop) const {
+std::string PartitionSearch::resolve_bounds(const pb::Partition& partition, std::span<Bound> bounds,
+                                            const std::stop_token& stop) const {
   // With one more record on each side, the result follows from the records alone.
-  const std::uint64_t partition_record_count = storage::count_records(partition);
+  const std::uint64_t partition_record_count = count_records(partition);
   const std::uint64_t first = subtract_saturating(bounds.front().min_count, 1);
   const std::uint64_t count = std::min(bounds.back().max_count + 1, partition_record_count) - first;
   const std::string records = fetch_records_(partition, first, count, stop);
@@ -187,14 +187,14 @@ std::string KeySearch::resolve_bounds(const pb::Partition& partition, std::span<
     bound.search_keys(first, /*stride=*/1, count, [&](std::uint64_t index) { return extract_key(records, index); });
     if (bound.min_count == bound.max_count) continue;
     throw CorruptionError("a key index of dataset {} contradicts the records at record_index={} of its partition",
-                          manifest_.header().name(), first);
+                          dataset_name_, first);
   }
   return records.substr((bounds.front().min_count - first) * record_size_,
                         subtract_saturating(bounds.back().min_count, bounds.front().min_count) * record_size_);
 }
 
-std::string KeySearch::extract_key(const std::string& records, std::uint64_t index) const {
+std::string PartitionSearch::extract_key(const std::string& records, std::uint64_t index) const {
   return record::extract_key(fields_, reinterpret_cast<const std::byte*>(&records.at(index * record_size_)));
 }
 
-}  // namespace pipesort::client
+}  // namespace pipesort::storage
