@@ -45,7 +45,7 @@ struct WorkerContext {
   pb::NodeHardware hardware;
   // Unless zero, the job runs in the memory reserve: `storage` has an arena of this size, and connections of its own.
   std::size_t reserve_bytes = 0;
-  // The part of the arena that bucket stores keep while a repair borrows their sort's budget.
+  // The part of the arena that bucket stores keep while the task runs.
   std::size_t bucket_store_bytes = 0;
   // Absolute, with symbolic links resolved.
   std::vector<std::filesystem::path> import_roots;

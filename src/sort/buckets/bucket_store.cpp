@@ -34,7 +34,8 @@ BucketStore::BucketStore(const record::SortKeyFormat& format, io::DiskSet& disks
       settings_(settings),
       scratch_files_(disks),
       files_(disks.get_disk_count()),
-      resident_steps_(settings.step_count) {
+      resident_segments_(settings.step_count),
+      spill_balance_(settings.step_count, disks.get_disk_count()) {
   if (settings.page_bytes % kIoAlignment != 0 || get_records_per_page() == 0 || settings.segment_page_count == 0 ||
       settings.lane_count == 0 || settings.page_count < settings.get_min_page_count() ||
       settings.segment_page_count * settings.page_bytes > UINT32_MAX) {
@@ -58,7 +59,11 @@ void BucketStore::run(const std::shared_ptr<MemoryArena>& arena, const std::stop
       pool_ = std::move(pool);
       changed_.notify_all();
     }
-    while (true) write_segment(take_next_segment(stop), stop);
+    while (true) {
+      wait_until_spill_is_due(stop);
+      const std::size_t disk_index = disks_.choose_write_disk(settings_.segment_page_count * settings_.page_bytes);
+      if (const std::shared_ptr<Segment> segment = take_segment(disk_index)) write_segment(segment, disk_index, stop);
+    }
   } catch (...) {
     fail(std::current_exception());
     throw;
@@ -153,8 +158,8 @@ std::shared_ptr<const Segment> BucketStore::add_segment(std::uint32_t step, std:
   segment->slot_starts_ = std::move(slot_starts);
   segment->pages_ = std::make_shared<std::vector<Buffer>>(std::move(pages));
   const MutexLock lock(mutex_);
-  resident_steps_[step].segments.emplace_back(segment, page_count);
-  resident_steps_[step].page_count += page_count;
+  resident_segments_[step].emplace_back(segment, page_count);
+  spill_balance_.add_stored_pages(step, page_count);
   resident_page_count_ += page_count;
   spill_plan_.plain_count += static_cast<double>(plain_page_count);
   spill_plan_.stored_count += static_cast<double>(page_count);
@@ -169,26 +174,34 @@ bool BucketStore::is_spill_due() const {
   return lacks_pages || spill_plan_.is_spill_due() || count_used_pages() > get_max_resident_page_count();
 }
 
-std::shared_ptr<Segment> BucketStore::take_next_segment(const std::stop_token& stop) {
+void BucketStore::wait_until_spill_is_due(const std::stop_token& stop) {
   MutexLock lock(mutex_);
-  while (true) {
-    wait_unless_failed(lock, stop, [this]() REQUIRES(mutex_) { return is_spill_due(); });
-    ResidentStep& step = *std::ranges::max_element(resident_steps_, {}, &ResidentStep::page_count);
-    const auto [weak_segment, page_count] = step.segments.front();
-    step.segments.pop_front();
-    step.page_count -= page_count;
-    resident_page_count_ -= page_count;
-    std::shared_ptr<Segment> segment = weak_segment.lock();
-    if (!segment) continue;
-    writing_page_count_ += page_count;
-    spill_plan_.spilled_count += static_cast<double>(page_count);
-    declare_writes();
-    return segment;
+  wait_unless_failed(lock, stop, [this]() REQUIRES(mutex_) { return is_spill_due(); });
+}
+
+// Only this thread takes segments, so some step still has one.
+std::shared_ptr<Segment> BucketStore::take_segment(std::size_t disk_index) {
+  const MutexLock lock(mutex_);
+  std::vector<std::size_t> resident_steps;
+  for (std::size_t step = 0; step < resident_segments_.size(); ++step) {
+    if (!resident_segments_[step].empty()) resident_steps.push_back(step);
   }
+  const std::size_t step = spill_balance_.choose_step(resident_steps, disk_index);
+  const auto [weak_segment, page_count] = resident_segments_[step].front();
+  resident_segments_[step].pop_front();
+  resident_page_count_ -= page_count;
+  std::shared_ptr<Segment> segment = weak_segment.lock();
+  if (!segment) return nullptr;
+  writing_page_count_ += page_count;
+  spill_balance_.add_spilled_pages(step, disk_index, page_count);
+  spill_plan_.spilled_count += static_cast<double>(page_count);
+  declare_writes();
+  return segment;
 }
 
 // Only this thread and the end of the write change the segment.
-void BucketStore::write_segment(const std::shared_ptr<Segment>& segment, const std::stop_token& stop) {
+void BucketStore::write_segment(const std::shared_ptr<Segment>& segment, std::size_t disk_index,
+                                const std::stop_token& stop) {
   io::DiskRequest request{.direction = io::IoDirection::kWrite,
                           .memory_owner = segment->pages_,
                           .stop = stop,
@@ -203,7 +216,7 @@ void BucketStore::write_segment(const std::shared_ptr<Segment>& segment, const s
     request.spans.emplace_back(page.data(),
                                std::min(settings_.page_bytes, size - request.spans.size() * settings_.page_bytes));
   const std::size_t page_count = request.spans.size();
-  const ScratchFiles::Location location = scratch_files_.append(size);
+  const ScratchFiles::Location location = scratch_files_.append_to_disk(disk_index, size);
   request.file = scratch_files_.get_file(location.disk_index);
   request.offset = location.offset;
   {

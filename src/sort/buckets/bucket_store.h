@@ -14,6 +14,7 @@
 #include "io/disk/disk_set.h"
 #include "record/sort_key.h"
 #include "sort/buckets/segment_frames.h"
+#include "sort/buckets/spill_balance.h"
 #include "sort/runs/scratch_files.h"
 #include "util/concurrency/buffer_pool.h"
 #include "util/concurrency/mutex.h"
@@ -94,7 +95,7 @@ struct StoredFrame {
 };
 
 // The memory and the scratch files of a holder's segments. It spills segments evenly over the steps and over time, so
-// that the disks have the same load throughout a distribution round and throughout a merge. A segment's memory is free
+// that each disk has the same load throughout a distribution round and throughout a merge. A segment's memory is free
 // once its last reference is gone. Thread-safe.
 class BucketStore : public std::enable_shared_from_this<BucketStore> {
  public:
@@ -136,12 +137,8 @@ class BucketStore : public std::enable_shared_from_this<BucketStore> {
                     const std::function<void(const StoredFrame&)>& visit) const;
 
  private:
-  // The segments of a step that are in memory, and not being written.
-  struct ResidentStep {
-    // With their page counts, the oldest first.
-    std::deque<std::pair<std::weak_ptr<Segment>, std::size_t>> segments;
-    std::size_t page_count = 0;
-  };
+  // The segments of a step that are in memory and not being written, with their page counts, the oldest first.
+  using ResidentSegments = std::deque<std::pair<std::weak_ptr<Segment>, std::size_t>>;
 
   // The progress of the records that expect_bytes() has announced, in pages.
   struct SpillPlan {
@@ -163,8 +160,10 @@ class BucketStore : public std::enable_shared_from_this<BucketStore> {
   std::size_t get_max_resident_page_count() const;
   std::size_t count_used_pages() const REQUIRES(mutex_);
   bool is_spill_due() const REQUIRES(mutex_);
-  std::shared_ptr<Segment> take_next_segment(const std::stop_token& stop);
-  void write_segment(const std::shared_ptr<Segment>& segment, const std::stop_token& stop);
+  void wait_until_spill_is_due(const std::stop_token& stop);
+  // Returns null if the chosen segment has been deleted.
+  std::shared_ptr<Segment> take_segment(std::size_t disk_index);
+  void write_segment(const std::shared_ptr<Segment>& segment, std::size_t disk_index, const std::stop_token& stop);
   void finish_write(Segment& segment, std::size_t page_count, const std::exception_ptr& error);
   template <typename Predicate>
   void wait_unless_failed(MutexLock& lock, const std::stop_token& stop, Predicate predicate) REQUIRES(mutex_);
@@ -181,7 +180,9 @@ class BucketStore : public std::enable_shared_from_this<BucketStore> {
   std::shared_ptr<BufferPool> pool_ GUARDED_BY(mutex_);
   // By disk index.
   std::vector<std::shared_ptr<io::File>> files_ GUARDED_BY(mutex_);
-  std::vector<ResidentStep> resident_steps_ GUARDED_BY(mutex_);
+  // By step.
+  std::vector<ResidentSegments> resident_segments_ GUARDED_BY(mutex_);
+  SpillBalance spill_balance_ GUARDED_BY(mutex_);
   std::size_t resident_page_count_ GUARDED_BY(mutex_) = 0;
   std::size_t writing_page_count_ GUARDED_BY(mutex_) = 0;
   std::uint64_t spilled_bytes_ GUARDED_BY(mutex_) = 0;

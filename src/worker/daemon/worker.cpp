@@ -32,8 +32,8 @@ constexpr std::size_t kRestartThreadCount = 16;
 constexpr Seconds kThreadProbeInterval{1};
 
 std::unique_ptr<Task> create_task(HolderTable& holders, WorkerContext context, pb::TaskSpec spec) {
-  if (spec.is_repair() && context.reserve_bytes == 0) context.bucket_store_bytes = holders.sum_memory_bytes();
-  if (spec.has_holder()) return holders.create_task(context, spec.task_id(), spec.holder());
+  if (context.reserve_bytes == 0) context.bucket_store_bytes = holders.sum_memory_bytes(spec);
+  if (spec.has_holder()) return holders.create_task(context, spec);
   if (spec.has_dataset()) return create_dataset_task(context, std::move(*spec.mutable_dataset()));
   if (!spec.has_round()) throw InvalidInputError("the task is of a kind that this version does not support");
   raise_descriptor_limit(kBaseDescriptorCount + kDescriptorsPerMember * spec.round().members_size());

@@ -95,26 +95,26 @@ void Holder::close() {
   rounds_.clear();
 }
 
-std::unique_ptr<Task> HolderTable::create_task(const WorkerContext& context, std::uint64_t task_id,
-                                               const pb::HolderSpec& spec) {
-  std::erase_if(holders_, [](const auto& entry) { return entry.second.expired(); });
-  auto holder = std::make_shared<Holder>(spec, *context.disks, context.notify);
-  holders_[task_id] = holder;
-  return std::make_unique<HolderTask>(context, std::move(holder), spec.heap_bytes());
+std::unique_ptr<Task> HolderTable::create_task(const WorkerContext& context, const pb::TaskSpec& spec) {
+  std::erase_if(holders_, [](const auto& entry) { return entry.second.holder.expired(); });
+  auto holder = std::make_shared<Holder>(spec.holder(), *context.disks, context.notify);
+  holders_[spec.task_id()] = {spec.job_id(), holder};
+  return std::make_unique<HolderTask>(context, std::move(holder), spec.holder().heap_bytes());
 }
 
 std::shared_ptr<Holder> HolderTable::find_holder(std::uint64_t store_id) const {
   if (store_id == 0) return nullptr;
   const auto entry = holders_.find(store_id);
-  std::shared_ptr<Holder> holder = entry != holders_.end() ? entry->second.lock() : nullptr;
+  std::shared_ptr<Holder> holder = entry != holders_.end() ? entry->second.holder.lock() : nullptr;
   if (!holder) throw UnavailableError("bucket store {} does not exist", format_id(store_id));
   return holder;
 }
 
-std::size_t HolderTable::sum_memory_bytes() const {
+std::size_t HolderTable::sum_memory_bytes(const pb::TaskSpec& task) const {
   std::size_t bytes = 0;
   for (const auto& [store_id, entry] : holders_) {
-    if (const std::shared_ptr<Holder> holder = entry.lock()) bytes += holder->get_memory_bytes();
+    if (!task.is_repair() && entry.job_id != task.job_id()) continue;
+    if (const std::shared_ptr<Holder> holder = entry.holder.lock()) bytes += holder->get_memory_bytes();
   }
   return bytes;
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "proto/control.pb.h"
@@ -65,14 +66,21 @@ class Holder {
 class HolderTable {
  public:
   // The task succeeds at once, and runs until it is released. It fails when its store does.
-  std::unique_ptr<Task> create_task(const WorkerContext& context, std::uint64_t task_id, const pb::HolderSpec& spec);
+  std::unique_ptr<Task> create_task(const WorkerContext& context, const pb::TaskSpec& spec);
   // Returns null for a `store_id` of zero. Throws UnavailableError if the task has ended.
   std::shared_ptr<Holder> find_holder(std::uint64_t store_id) const;
-  // Returns the arena memory of all holders.
-  std::size_t sum_memory_bytes() const;
+  // Returns the arena memory of the holders that stay while `task` runs: those of its job, or all for a repair, which
+  // borrows a sort's budget.
+  std::size_t sum_memory_bytes(const pb::TaskSpec& task) const;
 
  private:
-  std::map<std::uint64_t, std::weak_ptr<Holder>> holders_;
+  struct Entry {
+    std::string job_id;
+    std::weak_ptr<Holder> holder;
+  };
+
+  // By store ID.
+  std::map<std::uint64_t, Entry> holders_;
 };
 
 }  // namespace pipesort::worker

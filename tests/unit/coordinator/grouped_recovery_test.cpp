@@ -11,14 +11,14 @@ class GroupedRecoveryTest : public ClusterTest {
 
   GroupedRecoveryTest() : ClusterTest(make_short_timeouts(), kVerySlowDiskBytesPerSecond, kGroupedWorkerCount) {}
 
-  void start_merge() {
+  // With the default, the merge takes longer than a rebuild of the input.
+  void start_merge(std::uint32_t replica_count = 4) {
     pb::JobRequest generate = make_generate_request("input", 2 * kRecordCount, 0);
     generate.mutable_generate()->set_parity(true);
     ASSERT_EQ(cluster_.run_job(generate).state(), pb::JobStatus::succeeded);
     pb::JobRequest request = make_sort_request("sort", "input", "output");
     request.set_priority(3);
-    // The merge then takes longer than a rebuild of the input.
-    request.mutable_sort()->set_replica_count(4);
+    request.mutable_sort()->set_replica_count(replica_count);
     request.mutable_sort()->set_exchange_route(pb::ExchangeRoute::grouped);
     get_leader().submit_job(request);
     cluster_.run_until("the merge starts", [&] { return get_leader().get_job_status("sort").phase() == "merge"; });
@@ -136,6 +136,51 @@ TEST_F(GroupedRecoveryTest, WorkerWithoutMemoryForTheStoredStepsGetsNoBuckets) {
   EXPECT_GT(get_counter(status, "holder_skipped"), 0);
   EXPECT_EQ(get_counter(status, "buckets_discarded"), 0);
   EXPECT_EQ(status.nodes(0).output_record_count(), 0);
+}
+
+TEST_F(GroupedRecoveryTest, GroupWithALossDoesNotWaitForTheMergesOfAnother) {
+  for (const auto& worker : cluster_.world.workers) {
+    worker->rack = fmt::format("rack{}", worker->index % 2);
+    worker->is_merge_paused = worker->index == 0 || worker->index % 2 == 1;
+    cluster_.restart_worker(worker->index);
+  }
+  cluster_.run_for(1);
+  start_merge();
+  cluster_.run_until("the other group merges", [&] {
+    return std::ranges::all_of(std::array{1, 3, 5, 7}, [&](std::size_t index) {
+      return cluster_.get_worker(index).get_round_phase() == pb::RoundProgress::merge;
+    });
+  });
+  lose_workers({0});
+  EXPECT_GE(cluster_.world.path_counts["merge_interrupted"], 4);
+  for (const auto& worker : cluster_.world.workers) worker->is_merge_paused = false;
+  expect_success();
+}
+
+// The output has one replica, so the files of a worker that is lost before the commit have to be merged again.
+class LossBeforeCommitTest : public GroupedRecoveryTest {
+ protected:
+  void lose_worker_before_commit() {
+    cluster_.run_until("the commit starts", [&] { return get_leader().get_job_status("sort").phase() == "commit"; });
+    cluster_.stop_worker(0);
+    wait_for_event("finished_ranges_lost", 1);
+  }
+};
+
+TEST_F(LossBeforeCommitTest, OtherHoldersKeepTheirBuckets) {
+  start_merge(/*replica_count=*/1);
+  lose_worker_before_commit();
+  EXPECT_EQ(get_counter(expect_success(), "merge_groups"), 1);
+}
+
+TEST_F(LossBeforeCommitTest, BucketsGiveUpTheirSpaceIfADiskIsNearlyFull) {
+  start_merge(/*replica_count=*/1);
+  cluster_.get_worker(1).is_merge_paused = true;
+  set_available_bytes(2, kRecordSize);
+  cluster_.run_for(kFailureTimeoutSeconds / 2);
+  cluster_.get_worker(1).is_merge_paused = false;
+  lose_worker_before_commit();
+  EXPECT_EQ(get_counter(expect_success(), "merge_groups"), 2);
 }
 
 // Some of these sizes suffice for new buckets with fewer steps, which is what the admission checks.

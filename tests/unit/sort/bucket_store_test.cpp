@@ -220,5 +220,30 @@ TEST_P(BucketStoreTest, FrameHasAnOwnerOnlyIfOneRangeContainsItsBucket) {
 
 INSTANTIATE_TEST_SUITE_P(CompressibleStepCounts, BucketStoreTest, testing::Values(0, 2, 4));
 
+// The steps fill in turn, and four fifths of the segments are spilled from the start. Even seeds choose the disks in
+// turn too, which would put each step on one disk.
+TEST(SpillBalanceTest, EachDiskGetsTheSamePartOfEveryStep) {
+  constexpr std::size_t kStepCount = 96;
+  constexpr std::size_t kDiskCount = 4;
+  constexpr std::size_t kSegmentsPerStep = 20;
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    Random random(seed);
+    SpillBalance balance(kStepCount, kDiskCount);
+    std::vector<std::size_t> resident_steps;
+    std::vector counts_by_disk(kDiskCount, std::vector<int>(kStepCount));
+    for (std::size_t index = 0, spilled_count = 0; index < kStepCount * kSegmentsPerStep; ++index) {
+      balance.add_stored_pages(resident_steps.emplace_back(index % kStepCount), 1);
+      if (index % 5 == 0) continue;
+      const std::size_t disk_index = (seed % 2 == 0 ? spilled_count++ : random()) % kDiskCount;
+      const std::size_t step = balance.choose_step(resident_steps, disk_index);
+      resident_steps.erase(std::ranges::find(resident_steps, step));
+      balance.add_spilled_pages(step, disk_index, 1);
+      ++counts_by_disk[disk_index][step];
+    }
+    for (const std::vector<int>& counts : counts_by_disk)
+      EXPECT_LE(std::ranges::max(counts) - std::ranges::min(counts), 2) << "seed=" << seed;
+  }
+}
+
 }  // namespace
 }  // namespace pipesort::sort

@@ -1,6 +1,7 @@
 #include "coordinator/sort/control/round_balancer.h"
 
 #include <algorithm>
+#include <map>
 
 #include "coordinator/sort/control/disk_work.h"
 #include "coordinator/sort/control/round_tail.h"
@@ -13,9 +14,14 @@ namespace {
 constexpr std::uint32_t kMaxBalancedRoundCount = 8;
 // Mild slowdowns leave the others to the faults that cost more.
 constexpr std::uint32_t kMaxMildlyBalancedRoundCount = 3;
-// A truncated round waits this long for the merges of its last quarter of members.
-constexpr double kLastMergesTimeoutSeconds = 2;
+// A truncated round does not wait for the merges of the last quarter of a group.
 constexpr std::uint32_t kLastMergesDivisor = 4;
+
+struct GroupMerges {
+  std::uint32_t member_count = 0;
+  std::uint32_t merging_count = 0;
+  bool needs_next_round = false;
+};
 
 }  // namespace
 
@@ -92,19 +98,26 @@ bool RoundBalancer::check_tail() {
   return true;
 }
 
-// A member that lags may have received far more than it has merged.
+// A member may have received three steps more than it has merged, and one that lags needs long for them.
 bool RoundBalancer::check_truncated_merges() {
   if (plan_.kind() != pb::merge_round || plan_.interrupts_merges() || parameters_.partition_control.is_active())
     return false;
-  std::uint32_t merging_count = 0;
+  std::map<std::uint32_t, GroupMerges> groups;
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
-    if (members_.is_active(index) && !members_.get_result(index) &&
-        members_.get_progress(index).phase() == pb::RoundProgress::merge)
-      ++merging_count;
+    const pb::RoundProgress& progress = members_.get_progress(index);
+    GroupMerges& group = groups[plan_.members(static_cast<int>(index)).group_index()];
+    ++group.member_count;
+    if (members_.is_active(index) && !members_.get_result(index) && progress.phase() == pb::RoundProgress::merge)
+      ++group.merging_count;
+    group.needs_next_round |= !members_.is_active(index) || !progress.is_sealed();
   }
-  if (merging_count == 0 || kLastMergesDivisor * merging_count > members_.get_count()) return false;
-  last_merges_seconds_ = last_merges_seconds_.value_or(context_.get_seconds());
-  plan_.set_interrupts_merges(context_.get_seconds() - *last_merges_seconds_ >= kLastMergesTimeoutSeconds);
+  // A fault stops its own group first, which then has the most left to do, and must not wait for the others.
+  const auto is_waiting = [](const auto& entry) {
+    return entry.second.needs_next_round &&
+           kLastMergesDivisor * entry.second.merging_count <= entry.second.member_count;
+  };
+  const auto is_merging = [](const auto& entry) { return entry.second.merging_count > 0; };
+  plan_.set_interrupts_merges(std::ranges::any_of(groups, is_waiting) && std::ranges::any_of(groups, is_merging));
   return plan_.interrupts_merges();
 }
 

@@ -40,9 +40,8 @@ class RoundBalancer {
   std::optional<SlowdownDetector> slowdown_detector_;
   TailDetector tail_detector_{change_seconds_};
   JoinDetector join_detector_{context_, parameters_, progress_, members_};
-  // When this leader first saw the ranges, and when it first saw only a few members of a truncated round merge.
+  // When this leader first saw the ranges.
   std::optional<double> start_seconds_;
-  std::optional<double> last_merges_seconds_;
 };
 
 }  // namespace pipesort::coordinator

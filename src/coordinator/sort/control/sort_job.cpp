@@ -198,8 +198,7 @@ void SortJob::choose_next_step() {
   context_.acknowledge_input_placement();
   if (is_output_complete()) {
     wait_start_seconds_.reset();
-    // The tasks before the commit need the memory.
-    holders_.discard();
+    holders_.discard_if_space_is_short();
     commit_.start();
   } else if (const std::optional<UnmetPrecondition> precondition =
                  find_unmet_precondition(parameters_, context_.get_workers())) {

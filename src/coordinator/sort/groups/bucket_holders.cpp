@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/sort/groups/bucket_plan.h"
+#include "coordinator/sort/groups/merge_ranges.h"
 #include "coordinator/sort/round_planner.h"
 #include "coordinator/tasks/task_group.h"
 
@@ -52,6 +53,23 @@ void BucketHolders::remove_holders(const std::function<bool(const pb::Holder&)>&
 void BucketHolders::discard() {
   remove_holders([](const pb::Holder& /*holder*/) { return true; });
   progress_.clear_buckets();
+}
+
+void BucketHolders::discard_if_space_is_short() {
+  const int holder_count = progress_.buckets().holders_size();
+  SpaceRequirement requirement;
+  for (const pb::Holder& holder : progress_.buckets().holders()) {
+    const auto worker = context_.get_workers().find(holder.worker());
+    if (worker == context_.get_workers().end()) continue;
+    const double partition_bytes = get_output_bytes_per_record(parameters_.shape, holder_count) *
+                                   static_cast<double>(parameters_.shape.record_count) / holder_count;
+    const std::vector<std::uint32_t> disk_indexes = worker->second.list_writable_disks({});
+    std::vector<std::uint64_t>& disk_bytes = requirement[holder.worker()];
+    disk_bytes.resize(worker->second.disks.size());
+    for (const std::uint32_t index : disk_indexes)
+      disk_bytes[index] = static_cast<std::uint64_t>(partition_bytes) / disk_indexes.size();
+  }
+  if (context_.get_space_ledger().get_space_factor(context_.get_job_id(), requirement) < 1) discard();
 }
 
 const pb::HeldPieces* BucketHolders::find_pieces(const pb::Holder& holder, std::uint64_t round_id) const {

@@ -43,6 +43,9 @@ class BucketHolders {
   bool has_lost_holder(const RoundMembers& members) const;
   // Deletes all buckets, and frees their memory.
   void discard();
+  // For a complete output, which a further fault may damage. Does so unless each holder also has room for a whole
+  // partition with its protection, which is the most that the steps before the commit write there.
+  void discard_if_space_is_short();
 
  private:
   void add_task(const pb::Holder& holder, std::function<pb::TaskSpec&()> build_spec);
