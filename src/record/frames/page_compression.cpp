@@ -3,19 +3,22 @@
 #include <algorithm>
 #include <cstring>
 
+#include "record/packed_ordinals.h"
 #include "util/error.h"
 
 namespace pipesort::record {
 namespace {
 
 // A compressed page is frames that each have this footer, the trailer, and one or two bytes of padding whose value is
-// their number.
+// their number. A page with packed ordinals has those records instead of the frames, and kPackedPageFlag in its
+// padding.
 struct FrameFooter {
   std::uint32_t record_count = 0;
   std::uint32_t frame_size = 0;
 };
 
 constexpr std::size_t kMaxPaddingSize = 2;
+constexpr std::byte kPackedPageFlag{0x80};
 
 // A network counts as the limit from this part of its rate on. A full uplink reaches 83 to 90%.
 constexpr double kBusyNetworkFraction = 0.7;
@@ -44,6 +47,31 @@ FrameFooter load_last_footer(const PageFormat& format, Bytes frames) {
   return footer;
 }
 
+void append_trailer(const PageFormat& format, Bytes trailer, std::byte flags, Buffer& page) {
+  std::byte* const trailer_end = std::ranges::copy(trailer, page.data() + page.size()).out;
+  const std::size_t size = page.size() + trailer.size();
+  const std::size_t padding_size = is_plain_page_size(format, size + 1) ? 2 : 1;
+  std::fill_n(trailer_end, padding_size, static_cast<std::byte>(padding_size) | flags);
+  page.resize(size + padding_size);
+}
+
+void pack_page(const PageFormat& format, Buffer& page) {
+  const Bytes trailer = page.get_bytes().last(format.trailer_size);
+  const std::optional<std::size_t> size =
+      pack_ordinals(page.get_bytes().first(page.size() - trailer.size()), format.record_size, kMaxPaddingSize + 1);
+  if (!size) return;
+  page.resize(*size);
+  append_trailer(format, trailer, kPackedPageFlag, page);
+}
+
+// Moves the trailer from `offset` to the end of `plain_size` bytes of records.
+void restore_trailer(const PageFormat& format, std::size_t offset, std::size_t plain_size, Buffer& page) {
+  if (plain_size + format.trailer_size > page.capacity())
+    throw CorruptionError("the records of a page exceed its capacity={}", page.capacity());
+  std::memmove(page.data() + plain_size, page.data() + offset, format.trailer_size);
+  page.resize(plain_size + format.trailer_size);
+}
+
 }  // namespace
 
 CompressedPageBuilder::CompressedPageBuilder(const PageFormat& format, Buffer page)
@@ -68,11 +96,7 @@ bool CompressedPageBuilder::try_add_frame(Bytes frame, std::size_t record_count)
 }
 
 Buffer CompressedPageBuilder::finish(Bytes trailer) {
-  std::byte* const trailer_end = std::ranges::copy(trailer, page_.data() + page_.size()).out;
-  const std::size_t size = page_.size() + trailer.size();
-  const std::size_t padding_size = is_plain_page_size(format_, size + 1) ? 2 : 1;
-  std::fill_n(trailer_end, padding_size, static_cast<std::byte>(padding_size));
-  page_.resize(size + padding_size);
+  append_trailer(format_, trailer, /*flags=*/{}, page_);
   return std::move(page_);
 }
 
@@ -90,20 +114,23 @@ void compress_page(const PageFormat& format, FrameEncoding encoding, Buffer& pag
 // The last frame is decoded first, so that no records overwrite a frame that is still needed.
 void decompress_page(const PageFormat& format, Buffer& page) {
   if (is_plain_page_size(format, page.size())) return;
-  const auto padding_size = page.size() == 0 ? 0 : std::to_integer<std::size_t>(page.get_bytes().back());
+  const std::byte padding = page.size() == 0 ? std::byte{0} : page.get_bytes().back();
+  const auto padding_size = std::to_integer<std::size_t>(padding & ~kPackedPageFlag);
   if (padding_size == 0 || padding_size > kMaxPaddingSize || page.size() <= format.trailer_size + padding_size)
     throw CorruptionError("a compressed page of size={} has padding_size={}", page.size(), padding_size);
   const Bytes frames = page.get_bytes().first(page.size() - format.trailer_size - padding_size);
+  if ((padding & kPackedPageFlag) == kPackedPageFlag) {
+    const std::size_t unpacked_size = get_unpacked_size(frames, format.record_size);
+    restore_trailer(format, frames.size(), unpacked_size, page);
+    return unpack_ordinals(page.get_bytes().first(unpacked_size), frames.size(), format.record_size);
+  }
   std::size_t plain_size = 0;
   for (Bytes rest = frames; !rest.empty();) {
     const FrameFooter footer = load_last_footer(format, rest);
     rest = rest.first(rest.size() - footer.frame_size - sizeof footer);
     plain_size += footer.record_count * format.record_size;
-    if (plain_size + format.trailer_size > page.capacity())
-      throw CorruptionError("the frames of a page exceed its capacity={}", page.capacity());
   }
-  std::memmove(page.data() + plain_size, frames.data() + frames.size(), format.trailer_size);
-  page.resize(plain_size + format.trailer_size);
+  restore_trailer(format, frames.size(), plain_size, page);
   for (Bytes rest = frames; !rest.empty();) {
     const FrameFooter footer = load_last_footer(format, rest);
     const Bytes frame = rest.last(footer.frame_size + sizeof footer).first(footer.frame_size);
@@ -131,21 +158,19 @@ void PageCompressor::prepare_page(Buffer& page, Clock::time_point now) {
   // The last page for a member may be too small to judge the records by.
   const bool is_probe =
       is_candidate && 2 * page.size() > page.capacity() && candidate_count_++ % kFramesPerEncodingChoice == 0;
-  if (is_probe || (is_candidate && encoding_)) {
+  if (is_candidate) {
     const std::optional<FrameEncoding> known_encoding = is_probe ? std::nullopt : encoding_;
     lock.unlock();
     // Wall time, so that competition for the CPU counts against compression.
     const Stopwatch stopwatch;
     const auto plain_size = static_cast<double>(page.size());
-    const FrameEncoding encoding = known_encoding ? *known_encoding
-                                                  : FrameCodec::get_thread_instance().choose_encoding(
-                                                        get_page_records(format_, page), format_.record_size);
-    compress_page(format_, encoding, page);
+    const std::optional<FrameEncoding> encoding = is_probe ? FrameCodec::get_thread_instance().choose_encoding(
+                                                                 get_page_records(format_, page), format_.record_size)
+                                                           : known_encoding;
+    encoding ? compress_page(format_, *encoding, page) : pack_page(format_, page);
     lock.lock();
     credit_seconds_ -= std::min(stopwatch.get_seconds(), kMaxCreditSeconds);
-    if (is_probe)
-      encoding_ =
-          plain_size >= kMinPageRatio * static_cast<double>(page.size()) ? std::optional(encoding) : std::nullopt;
+    if (is_probe) encoding_ = plain_size >= kMinPageRatio * static_cast<double>(page.size()) ? encoding : std::nullopt;
   }
   const double page_seconds = static_cast<double>(page.size()) / (kBusyNetworkFraction * network_bytes_per_second_);
   backlog_seconds_ = std::min(backlog_seconds_ + page_seconds, std::max(kMaxBacklogSeconds, 8 * page_seconds));

@@ -47,7 +47,7 @@ void compress_page(const PageFormat& format, FrameEncoding encoding, Buffer& pag
 void decompress_page(const PageFormat& format, Buffer& page);
 
 // Compresses the pages of one member's senders while its network is the limit, and only in time that they would
-// otherwise spend waiting. Thread-safe.
+// otherwise spend waiting. Of records that do not compress, it packs the ordinals. Thread-safe.
 class PageCompressor {
  public:
   // `network_bytes_per_second` is what the member can send, or zero if that is unknown.

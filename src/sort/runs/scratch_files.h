@@ -20,8 +20,9 @@ class ScratchFiles {
 
   // Reserves `size` bytes at the end of the file on the disk that the disk set chooses. Submit their write before the
   // next call. Throws IoError.
-  Location append(std::size_t size) {
-    const std::size_t disk_index = disks_.choose_write_disk(size);
+  Location append(std::size_t size) { return append_to_disk(disks_.choose_write_disk(size), size); }
+
+  Location append_to_disk(std::size_t disk_index, std::size_t size) {
     Entry& entry = files_[disk_index];
     if (!entry.file) entry.file = disks_.get_disk(disk_index).create_scratch_file();
     return {disk_index, std::exchange(entry.size, entry.size + size)};
