@@ -25,6 +25,12 @@ class ResourceLimitError : public IoError {
   using IoError::IoError;
 };
 
+// The process cannot start the thread for a call.
+class ThreadLimitError : public ResourceLimitError {
+ public:
+  using ResourceLimitError::ResourceLimitError;
+};
+
 // Throws IoError or one of these subclasses, depending on `error_number`. `operation` starts the message.
 [[noreturn]] void throw_io_error(int error_number, std::string_view operation);
 // The same for errno, with the message "cannot <verb> <path>".

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/core/common_spec.h"
 #include "coordinator/core/space_ledger.h"
 #include "coordinator/health/cluster_view.h"
 #include "coordinator/store/environment.h"
@@ -67,8 +68,9 @@ class JobContext {
 
   // Runs `spec` on the current incarnation of `worker`, and fills in its task_id and job_id. Delivery survives
   // reconnects. If the worker is not live, the callback gets the loss. Tasks are released when the job ends. A task
-  // with buffers is sent once the job has a memory budget.
-  virtual TaskId start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) = 0;
+  // with buffers is sent once the job has a memory budget. `common_spec` may be null.
+  virtual TaskId start_task(const std::string& worker, pb::TaskSpec spec, CommonSpecPointer common_spec,
+                            TaskCallback callback) = 0;
   // Cancels the task if it runs. Its callback is not called again. Ignores a released task.
   virtual void release_task(TaskId task_id) = 0;
 

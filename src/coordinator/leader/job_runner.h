@@ -147,7 +147,8 @@ class JobRunner final : public ResumableJobContext, public ImportJobContext, pub
   bool try_lend_budget() override;
   bool is_lending_budget() const override { return is_lending_; }
   void acknowledge_input_placement() override { pins_.acknowledge_placements(); }
-  TaskId start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) override;
+  TaskId start_task(const std::string& worker, pb::TaskSpec spec, CommonSpecPointer common_spec,
+                    TaskCallback callback) override;
   void add_task(TaskDefinition definition) override;
   void send_update(TaskId task_id) override { cluster_.tasks.send_update(task_id); }
   void release_task(TaskId task_id) override;

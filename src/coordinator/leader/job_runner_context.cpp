@@ -75,10 +75,18 @@ void JobRunner::reserve_space(const SpaceRequirement& requirement) {
   }
 }
 
-TaskId JobRunner::start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) {
+TaskId JobRunner::start_task(const std::string& worker, pb::TaskSpec spec, CommonSpecPointer common_spec,
+                             TaskCallback callback) {
   const TaskId task_id = generate_id();
   spec.set_job_id(get_job_id());
-  add_task(define_task(task_id, get_workers(), worker, std::move(spec), std::move(callback)));
+  TaskDefinition definition = define_task(task_id, get_workers(), worker, std::move(spec), std::move(callback));
+  if (common_spec) {
+    definition.build_spec = [common_spec = std::move(common_spec),
+                             get_own_spec = std::move(definition.build_spec)]() -> pb::TaskSpec& {
+      return common_spec->build_spec(get_own_spec());
+    };
+  }
+  add_task(std::move(definition));
   return task_id;
 }
 

@@ -111,6 +111,22 @@ SpaceRequirement plan_space(const std::vector<ParityNode>& nodes, const pb::Data
   return space;
 }
 
+// Returns `plan` as the common fields of tasks that have the same kind as those in `specs`.
+CommonSpecPointer share_parity_plan(const pb::ParityPlan& plan, const TaskSpecs& specs) {
+  if (specs.empty()) return nullptr;
+  const pb::DatasetTaskSpec& spec = specs.begin()->second;
+  pb::DatasetTaskSpec fields;
+  const google::protobuf::Reflection& reflection = *pb::DatasetTaskSpec::GetReflection();
+  google::protobuf::Message& task =
+      *reflection.MutableMessage(&fields, pb::DatasetTaskSpec::descriptor()->FindFieldByNumber(spec.kind_case()));
+  for (int index = 0; index < task.GetDescriptor()->field_count(); ++index) {
+    const google::protobuf::FieldDescriptor* field = task.GetDescriptor()->field(index);
+    if (field->message_type() == pb::ParityPlan::descriptor())
+      task.GetReflection()->MutableMessage(&task, field)->CopyFrom(plan);
+  }
+  return std::make_shared<CommonSpec>(std::move(fields));
+}
+
 }  // namespace
 
 std::uint64_t choose_unit_record_count(std::uint64_t record_count, std::size_t record_size, const WorkerMap& workers) {
@@ -191,9 +207,10 @@ void ParityEncoding::start_attempt() {
   byte_count_ = pending.byte_count;
   sent_byte_count_ = 0;
   context_.set_phase("encode");
-  if (producer_) return run_attempt(plan, producer_->plan_tasks(plan));
-  for (auto& [worker, spec] : pending.specs) *spec.mutable_send_parity()->mutable_plan() = plan;
-  run_attempt(plan, std::move(pending.specs));
+  if (!producer_) return run_attempt(plan, std::move(pending.specs));
+  pb::ParityPlan plan_without_members = plan;
+  plan_without_members.clear_members();
+  run_attempt(plan, producer_->plan_tasks(plan_without_members));
 }
 
 void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_specs) {
@@ -202,7 +219,7 @@ void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_spec
   for (const pb::ParityMember& member : plan.members()) {
     if (member.disk_indexes().empty()) continue;
     accumulators.push_back(member.worker());
-    *open_specs[member.worker()].mutable_open_parity()->mutable_plan() = plan;
+    open_specs[member.worker()].mutable_open_parity();
   }
 
   const auto handle_finish = [this, plan](const TaskOutcomes& outcomes) {
@@ -230,12 +247,15 @@ void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_spec
   // The units of a sender that has restarted would take as long in an attempt of their own as those of all senders.
   const TaskGroup::OnLoss on_loss = producer_ ? TaskGroup::OnLoss::kContinue : TaskGroup::OnLoss::kEndRun;
   accumulator_tasks_.emplace(context_, TaskGroup::Release::kOnDestruction);
-  accumulator_tasks_->run(std::move(open_specs),
-                          [=, this, send_specs = std::move(send_specs)](const TaskOutcomes& outcomes) mutable {
-                            record_failures(outcomes, /*are_accumulators=*/true);
-                            is_sending_ = true;
-                            tasks_.run(std::move(send_specs), handle_sends, on_loss);
-                          });
+  const CommonSpecPointer common_open_spec = share_parity_plan(plan, open_specs);
+  const CommonSpecPointer common_send_spec = share_parity_plan(plan, send_specs);
+  auto handle_opens = [=, this, send_specs = std::move(send_specs)](const TaskOutcomes& outcomes) mutable {
+    record_failures(outcomes, /*are_accumulators=*/true);
+    is_sending_ = true;
+    tasks_.run(std::move(send_specs), handle_sends, on_loss, common_send_spec);
+  };
+  accumulator_tasks_->run(std::move(open_specs), std::move(handle_opens), TaskGroup::OnLoss::kContinue,
+                          common_open_spec);
 }
 
 void ParityEncoding::record_failures(const TaskOutcomes& outcomes, bool are_accumulators) {

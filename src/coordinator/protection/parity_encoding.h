@@ -33,6 +33,7 @@ class ParityEncoding {
 
   // Tasks that write the data files where the manifest lists them, and send their units on the way.
   struct Producer {
+    // The plan has no members. The encoding adds them to the tasks' ParityPlan field when it sends the specs.
     std::function<TaskSpecs(const pb::ParityPlan&)> plan_tasks;
     TaskGroup::Callback on_outcomes;
   };

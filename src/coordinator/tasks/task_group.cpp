@@ -65,7 +65,8 @@ TaskGroup::~TaskGroup() {
   for (const TaskId task_id : ended_task_ids_) context_.release_task(task_id);
 }
 
-void TaskGroup::run(TaskSpecs specs, Callback on_done, OnLoss on_loss) {
+void TaskGroup::run(TaskSpecs specs, Callback on_done, OnLoss on_loss, CommonSpecPointer common_spec) {
+  common_spec_ = std::move(common_spec);
   on_done_ = std::move(on_done);
   on_loss_ = on_loss;
   processed_bytes_ = 0;
@@ -82,7 +83,7 @@ void TaskGroup::start_batch(const std::string& worker, int first_file_index) {
   pb::TaskSpec spec;
   task.next_file_index = copy_batch(outcome.spec, first_file_index, *spec.mutable_dataset());
   task.earlier_processed_bytes = outcome.report.processed_bytes();
-  task.task_id = context_.start_task(worker, std::move(spec),
+  task.task_id = context_.start_task(worker, std::move(spec), common_spec_,
                                      [this, worker](const pb::TaskReport& report) { handle_report(worker, report); });
 }
 
@@ -116,6 +117,7 @@ void TaskGroup::finish_if_done() {
   if (!running_tasks_.empty()) return;
   const TaskOutcomes outcomes = std::exchange(outcomes_, {});
   const Callback on_done = std::exchange(on_done_, {});
+  common_spec_.reset();
   on_done(outcomes);
 }
 

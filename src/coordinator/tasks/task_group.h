@@ -54,8 +54,9 @@ class TaskGroup {
   enum class OnLoss : std::uint8_t { kContinue, kEndRun };
 
   // The previous run must have ended. `on_done` may call run() or destroy the group; it is called from inside run() if
-  // `specs` is empty.
-  void run(TaskSpecs specs, Callback on_done, OnLoss on_loss = OnLoss::kContinue);
+  // `specs` is empty. The workers get `common_spec` merged into their specs, and the outcomes do not have it.
+  void run(TaskSpecs specs, Callback on_done, OnLoss on_loss = OnLoss::kContinue,
+           CommonSpecPointer common_spec = nullptr);
 
   // Returns the sum over the tasks of the latest run.
   std::uint64_t get_processed_bytes() const { return processed_bytes_; }
@@ -79,6 +80,7 @@ class TaskGroup {
   std::vector<TaskId> ended_task_ids_;
   TaskOutcomes outcomes_;
   Callback on_done_;
+  CommonSpecPointer common_spec_;
   OnLoss on_loss_ = OnLoss::kContinue;
   std::uint64_t processed_bytes_ = 0;
 };

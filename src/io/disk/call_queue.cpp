@@ -24,7 +24,7 @@ void CallQueue::submit(CallOptions options, std::function<void()> function, Disk
   MutexLock lock(mutex_);
   std::exception_ptr error = is_shut_down_ ? make_shutdown_error() : failure_;
   if (!error && !provide_thread()) {
-    error = std::make_exception_ptr(ResourceLimitError("cannot start a thread to access {}", options.path.string()));
+    error = std::make_exception_ptr(ThreadLimitError("cannot start a thread to access {}", options.path.string()));
   }
   if (!error) return enqueue(std::move(options), std::move(function), std::move(callback));
   lock.unlock();

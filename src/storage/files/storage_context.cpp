@@ -1,5 +1,6 @@
 #include "storage/files/storage_context.h"
 
+#include "io/io_error.h"
 #include "storage/files/file_store.h"
 #include "util/random_id.h"
 
@@ -30,6 +31,8 @@ void rethrow_as_replica_error(const DataFileInfo& file, const pb::Replica& repli
     throw;
   } catch (const CancelledError&) {
     throw;
+  } catch (const io::ThreadLimitError& error) {
+    throw std::system_error(std::make_error_code(std::errc::resource_unavailable_try_again), error.what());
   } catch (const Error& error) {
     const bool is_damaged = dynamic_cast<const CorruptionError*>(&error) != nullptr ||
                             dynamic_cast<const ChangedFileError*>(&error) != nullptr;

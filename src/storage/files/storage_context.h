@@ -120,7 +120,8 @@ class ChangedFileError : public IoError {
   using IoError::IoError;
 };
 
-// Rethrows the exception being handled. A failure of the replica becomes a BadReplicaError that names it.
+// Rethrows the exception being handled. A failure of the replica becomes a BadReplicaError that names it. A lack
+// of threads is no such failure, and becomes the std::system_error of any other thread that cannot start.
 [[noreturn]] void rethrow_as_replica_error(const DataFileInfo& file, const pb::Replica& replica);
 
 }  // namespace pipesort::storage

@@ -145,7 +145,6 @@ def test_loss_after_a_failover_finds_the_pieces_again(start_cluster):
     wait_for_phase(cluster, "merge")
     cluster.kill("coordinator", 0)
     cluster.restart("worker", FAULTY_INDEX)
-    cluster.start_process("coordinator", 0)
     assert list_distributed_fractions(finish_sort(cluster))[0] < 2 / WORKER_COUNT
 
 

@@ -118,8 +118,9 @@ class FakeJobContext final : public ImportJobContext, public RepairJobContext {
   std::uint64_t get_output_dataset_id() const override { return 1; }
   const SpaceLedger& get_space_ledger() const override { return ledger_; }
   void reserve_space(const SpaceRequirement& requirement) override { reservation = requirement; }
-  TaskId start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) override {
-    tasks_[++last_id_] = {worker, spec.dataset(), std::move(callback)};
+  TaskId start_task(const std::string& worker, pb::TaskSpec spec, CommonSpecPointer common_spec,
+                    TaskCallback callback) override {
+    tasks_[++last_id_] = {worker, (common_spec ? common_spec->build_spec(spec) : spec).dataset(), std::move(callback)};
     return last_id_;
   }
   void release_task(TaskId task_id) override { tasks_.erase(task_id); }
