@@ -43,13 +43,20 @@ def run_tool(tool: str, namespace: str | None, command: str, *arguments: str) ->
 
 
 class NetworkRig:
-    """Moves the calling thread into the core. Worker i is in rack i mod rack_count. Links start without a limit."""
+    """Moves the calling thread into the core. Worker i is in rack i mod rack_count. Links start without a limit.
 
-    def __init__(self, worker_count: int, rack_count: int, mtu: int, queue_seconds: float) -> None:
+    With sender_queue_bytes, an uplink is divided evenly among the other racks, and each worker has a queue of that size
+    for each of them, as in a switch with fair queueing and shallow buffers. Otherwise an uplink has one queue.
+    """
+
+    def __init__(
+        self, worker_count: int, rack_count: int, mtu: int, queue_seconds: float, sender_queue_bytes: int = 0
+    ) -> None:
         if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
             raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNET) needs root")
         self.mtu = mtu
         self.queue_seconds = queue_seconds
+        self.sender_queue_bytes = sender_queue_bytes
         self.routers = [f"pipesort-{os.getpid()}-rack-{index}" for index in range(rack_count)]
         self.hosts = [f"pipesort-{os.getpid()}-worker-{index}" for index in range(worker_count)]
         self.addresses = [f"10.200.{1 + index % rack_count}.{2 + index // rack_count}" for index in range(worker_count)]
@@ -90,6 +97,33 @@ class NetworkRig:
                 run_tool("tc", end.namespace, f"qdisc replace dev {end.name} root handle 1: {bucket}")
             if loss_fraction:
                 self.add_loss(end, loss_fraction, burst_bytes + self.queue_seconds * wire_rate)
+
+    def limit_uplink(self, rack_index: int, rate: float) -> None:
+        """`rate` is as for limit_link()."""
+        if not self.sender_queue_bytes or not rate:
+            self.limit_link(self.uplinks[rack_index], rate)
+            return
+        rack_count = len(self.routers)
+        senders = self.addresses[rack_index::rack_count]
+        frame_bytes = self.mtu + ETHERNET_HEADER_BYTES
+        pair_rate = rate / (rack_count - 1) * frame_bytes / (self.mtu - TCP_HEADER_BYTES)
+        limits = f"ceil {pair_rate:.0f}bps burst {frame_bytes} cburst {frame_bytes} quantum {frame_bytes}"
+        commands = ["qdisc replace {} root handle 9: pfifo", "qdisc replace {} root handle 1: htb"]
+        for destination in set(range(rack_count)) - {rack_index}:
+            pair_id = (1 + destination) << 8
+            commands.append(f"class add {{}} parent 1: classid 1:{pair_id:x} htb rate {pair_rate:.0f}bps {limits}")
+            # The coordinators' traffic shares the queues to the first other rack.
+            is_first = destination == int(rack_index == 0)
+            for class_id, sender in enumerate(senders, pair_id + 1):
+                share = f"rate {pair_rate / len(senders):.0f}bps {limits}"
+                commands.append(f"class add {{}} parent 1:{pair_id:x} classid 1:{class_id:x} htb {share}")
+                commands.append(f"qdisc add {{}} parent 1:{class_id:x} bfifo limit {self.sender_queue_bytes}")
+                for network in [f"10.200.{1 + destination}.0/24", *[CORE_ADDRESS] * is_first]:
+                    match = f"u32 match ip src {sender} match ip dst {network} flowid 1:{class_id:x}"
+                    commands.append(f"filter add {{}} parent 1: protocol ip prio 1 {match}")
+        device = self.uplinks[rack_index][0]
+        script = "\n".join(command.format(f"dev {device.name}") for command in commands)
+        subprocess.run(["tc", "-n", str(device.namespace), "-batch", "-"], input=script, text=True, check=True)
 
     @staticmethod
     def add_loss(end: Device, loss_fraction: float, queue_bytes: float) -> None:
@@ -146,8 +180,8 @@ class NamespaceCluster(LocalCluster):
         self.rig.limit_link(self.rig.links[worker_index], rate, loss_fraction)
 
     def set_all_uplink_rates(self, rack_count: int, rate: float) -> None:
-        for uplink in self.rig.uplinks[:rack_count]:
-            self.rig.limit_link(uplink, rate)
+        for rack_index in range(rack_count):
+            self.rig.limit_uplink(rack_index, rate)
 
     def stop(self) -> None:
         for role in ("worker", "coordinator", "etcd"):

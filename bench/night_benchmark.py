@@ -51,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--exchange", help="option of the sort")
     parser.add_argument("--mtu", type=int, help="let the kernel limit links and uplinks (network_rig.py); needs root")
     parser.add_argument("--queue-ms", type=float, default=20, help="with --mtu, the longest wait in a link's queue")
+    parser.add_argument("--sender-queue-kb", type=int, default=0, help="with --mtu, per worker and destination rack")
     parser.add_argument("--binary", type=Path, action="append", help="repeat it to alternate between versions")
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
     parser.add_argument("--status-directory", type=Path, help="receives the whole status of each sort")
@@ -102,7 +103,8 @@ def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Nam
     directory = Path(tempfile.mkdtemp(prefix="pipesort-night-", dir=arguments.directory))
     cluster = LocalCluster(binary, directory)
     if arguments.mtu:
-        rig = NetworkRig(arguments.nodes, rack_count or 1, arguments.mtu, arguments.queue_ms / 1000)
+        queues = arguments.queue_ms / 1000, arguments.sender_queue_kb * 1000
+        rig = NetworkRig(arguments.nodes, rack_count or 1, arguments.mtu, *queues)
         cluster = NamespaceCluster(binary, directory, rig)
     try:
         start_cluster(cluster, profile, arguments, rack_count)

@@ -12,3 +12,43 @@ proportions, which need 640 GB of memory and 160,000 busy connections.
 
 The smallest test that answers them is one ordinary night of 40 TB on 400 machines, with a destroyed machine. Fewer
 machines would change the size of the groups or the number of racks, and so the share of parity and of the uplinks.
+
+## The first night: 40 TB in 907 s
+
+Commit ab9eb25a, one run, with the test bed and the faults of [0.5.0](time-breakdown-0.5.0.md): 400 one-core machines at a
+fortieth of the firm's sizes and rates, emulated disks and links, and a network that caps each pair of racks at 595 Mb/s.
+One machine was destroyed at 770 s. `verify --input` passed. The planner had predicted 522 s. The limit is **464 s**, which
+the uplinks need at their measured rate for 7/8 of the data and all of it again for parity, so the night took **1.95 times** that.
+
+| Rounds | Seconds | Half, 90%, last | Uplinks, disks, CPU | What ended them |
+| --- | --- | --- | --- | --- |
+| Sample | 1 to 5 | 2.7, 2.8, 4.6 | | |
+| Distribution 1 | to 14 | | 74%, 51%, 8% | The slow link |
+| Distributions 2 to 4 | to 238 | | 83 to 91%, 65 to 70%, 11% | Three healthy workers were taken for slow links |
+| Distribution 5 | to 440 | 376, 405, 439 | 69%, 72%, 9% | Complete |
+| Merge 6, distribution 7 | to 458 | | | A disk that had been slow for 100 s was given up |
+| Merges 8 and 9 | to 523 | | 69 to 80%, 74 to 81%, 11% | Two machines lost half of their CPU time to their hosts |
+| Merge 10 | to 738 | 730, 732, 734 | 82%, 85%, 12% | A healthy worker was declared down |
+| Distribution 11, merge 12 | to 797 | | 76%, 79%, 12% | The destroyed machine |
+| Distribution 13, merge 14 | to 903 | 871, 896, 901 | 52%, 52%, 8% | Complete |
+
+For each input byte, the disks moved 4.39 bytes and the uplinks 2.36, and 0.243 were stored as parity. The design held: nine
+recoveries and two losses took less time than 0.5.0 needed without a loss. But seven of the nine had no good reason.
+
+**The uplinks dropped a tenth of the bytes.** The sockets of all machines had retransmitted 111 of 1,047 GB by the end of the
+distribution, after 5.5 million retransmission timeouts, and 1.35 million segments had arrived twice. Datagrams sent at twice
+a machine's share showed why: each machine has its own queue to each rack, which holds about 140 ms, or 3 to 4 packets of
+60 kB. A sender had 25 connections with unacknowledged data at a time, and TCP cannot keep less than one packet in flight on
+each. The three false slow links and the false failure followed from that: the failed worker's control connection timed out,
+and it then spent 6 s on a connection to the standby. The single queue of `bench/network_rig.py` had hidden this, so it now has
+`--sender-queue-kb`.
+
+The other causes, by their cost:
+
+- **The distribution had a tail of 63 s.** Workers that rebuilt or read the input of others scanned 1.7 GB, and the median worker 1.17.
+- **Rebuilt and shared input** added about 240 GB, mostly to the uplinks. The input of the workers that had been left out was rebuilt in every round.
+- **A change of rounds costs 13 s** from the median member's last merge until the uplinks are full again. The planner assumed 2.5 s, so it ended rounds for episodes of slowness.
+- **The last round was uneven.** The lost machine's group merged 550 MB for each member, and the median member 315.
+- **The merge kept the uplinks 82% full.** Members waited for the parity's acknowledgements for 9% of the time.
+
+The sample took 1.7 s for the median machine, so the 10 to 17 s of 0.5.0 did not return with one input dataset.
