@@ -430,6 +430,7 @@ components:
         retry_failed: {type: boolean, description: "Runs another attempt of a failed or outdated job."}
         submission_id: {$ref: "#/components/schemas/Id", description: "Identifies a request that is sent again."}
         sort: {$ref: "#/components/schemas/SortRequest"}
+        join: {$ref: "#/components/schemas/JoinRequest"}
         generate: {$ref: "#/components/schemas/GenerateRequest"}
         put: {$ref: "#/components/schemas/PutRequest"}
         import: {$ref: "#/components/schemas/ImportRequest"}
@@ -459,7 +460,9 @@ components:
         record_count: {type: integer, format: int64, minimum: 0}
         checksum: {type: string, description: "valsort's hex. Empty if unknown."}
         dropped_record_count: {type: integer, format: int64, minimum: 0, description: "Of a sort with unique or filter, whose record_count and checksum are then those of the output."}
-        input_record_count: {type: integer, format: int64, minimum: 0, description: "What a sort reads."}
+        input_record_count: {type: integer, format: int64, minimum: 0, description: "What a sort or a join reads."}
+        left: {$ref: "#/components/schemas/JoinSideCounts"}
+        right: {$ref: "#/components/schemas/JoinSideCounts"}
         unmatched_keys: {$ref: "#/components/schemas/UnmatchedKeys"}
         export_directories: {type: array, items: {type: string}, description: "Of an unexport; at most 1,000."}
         recovery_round_count: {type: integer, minimum: 0}
@@ -685,6 +688,7 @@ components:
         parity_groups: {type: array, items: {$ref: "#/components/schemas/ParityGroup"}}
         contained_job_ids: {type: array, items: {type: string}, description: "The requested IDs of the sorts whose records the dataset has."}
         filter: {$ref: "#/components/schemas/SortFilter"}
+        join: {$ref: "#/components/schemas/JoinOptions", description: "Present if a join has written the dataset."}
         input_ordinal_hash: {$ref: "#/components/schemas/Id", description: "Of the order of the input, if unique has dropped records."}
         equivalent_ordinal_hashes:
           type: array
@@ -888,6 +892,34 @@ components:
         exchange_route: {type: string, enum: [automatic, direct, two_hop, deferred, grouped], description: "Default: automatic. two_hop is like grouped, but the sort is direct instead of refused if memory or space do not suffice."}
         compress: {type: boolean, description: "Stores the output compressed. Default: whether all inputs with records are compressed."}
         allow_empty: {type: boolean, description: "Accepts a result without records under replace."}
+    JoinRequest:
+      description: "Both inputs must be sorted by alike keys."
+      type: object
+      additionalProperties: false
+      properties:
+        left: {type: string}
+        right: {type: string}
+        output: {type: string}
+        options: {$ref: "#/components/schemas/JoinOptions"}
+        filter: {$ref: "#/components/schemas/RecordFilter", description: "Only a condition and fields, of the joined records."}
+        replica_count: {type: integer, minimum: 0, description: "Default: as for a sort."}
+        parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
+        replace: {type: boolean}
+        allow_empty: {type: boolean, description: "Accepts a result without records under replace."}
+        compress: {type: boolean, description: "Stores the output compressed. Default: whether all inputs with records are compressed."}
+    JoinOptions:
+      type: object
+      additionalProperties: false
+      properties:
+        type: {type: string, enum: [inner, left, right, full, left_only, right_only]}
+        key_prefix: {type: integer, minimum: 0, description: "The number of leading key fields to compare. Default: all."}
+    JoinSideCounts:
+      description: "Of one input of a join that has read it, whatever the type and the filter."
+      type: object
+      additionalProperties: false
+      properties:
+        record_count: {type: integer, format: int64, minimum: 0}
+        unmatched_count: {type: integer, format: int64, minimum: 0, description: "The other side has no record with their key."}
     GenerateRequest:
       type: object
       additionalProperties: false
@@ -1202,6 +1234,15 @@ components:
         type: {type: string, enum: [bytes, uint_be, uint_le, int_be, int_le, float_be, float_le, packed, zoned, decimal, ebcdic, text, zoned_leading]}
         scale: {type: integer, description: "The number of digits behind the implied decimal point."}
         overlay: {type: boolean, description: "Another view of bytes that other fields describe. It is not a default column."}
+        presence: {$ref: "#/components/schemas/Presence"}
+        encoding: {type: string, description: "Replaces that of the schema."}
+    Presence:
+      description: "The field is of one side of a join, and has a value only where the byte at offset is B or the side's letter."
+      type: object
+      additionalProperties: false
+      properties:
+        offset: {type: integer, minimum: 0}
+        is_right: {type: boolean}
     UniqueMode:
       description: "Which of the records with one key a sort keeps, in input order."
       type: string

@@ -23,7 +23,7 @@ void add_field_names(std::string_view list, google::protobuf::RepeatedPtrField<s
 
 }  // namespace
 
-void add_filter_options(Command command, pb::RecordFilter& filter) {
+void add_selection_options(Command command, pb::RecordFilter& filter) {
   command.add_option("--where", "CONDITION",
                      "Keep only the records that match, in SQL: \"amount > 0 AND card LIKE '4%'\"",
                      [&filter](const std::string& text) {
@@ -31,6 +31,14 @@ void add_filter_options(Command command, pb::RecordFilter& filter) {
                          throw InvalidInputError("the condition is not valid UTF-8; write bytes as X'00FF'");
                        filter.set_condition(text);
                      });
+  command
+      .add_option("--fields", "FIELD,...", "Keep only these fields, in this order",
+                  [&filter](const std::string& list) { add_field_names(list, *filter.mutable_fields()); })
+      .allow_repeats();
+}
+
+void add_filter_options(Command command, pb::RecordFilter& filter) {
+  add_selection_options(command, filter);
   command.add_option("--omit-keys-from", "KEYS",
                      "Drop the records of the keys in this file: one on each line, with tabs between fields",
                      [&filter](const std::string& path) {
@@ -39,10 +47,6 @@ void add_filter_options(Command command, pb::RecordFilter& filter) {
                        if (filter.omitted_keys().empty())
                          std::cerr << "pipesort: warning: --omit-keys-from: the file is empty\n";
                      });
-  command
-      .add_option("--fields", "FIELD,...", "Keep only these fields, in this order",
-                  [&filter](const std::string& list) { add_field_names(list, *filter.mutable_fields()); })
-      .allow_repeats();
 }
 
 void add_sort_filter_options(Command command, pb::RecordFilter& filter) {

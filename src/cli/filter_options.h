@@ -6,7 +6,10 @@
 
 namespace pipesort::cli {
 
-// Adds --where, --omit-keys-from and --fields. `filter` must outlive the parser.
+// Adds --where and --fields. `filter` must outlive the parser.
+void add_selection_options(Command command, pb::RecordFilter& filter);
+
+// Adds those and --omit-keys-from.
 void add_filter_options(Command command, pb::RecordFilter& filter);
 
 // Also adds --hex, --sum and --count.

@@ -38,6 +38,8 @@ std::string format_key(const google::protobuf::RepeatedPtrField<pb::KeyField>& k
 std::string format_job_subject(const pb::JobRequest& request) {
   if (request.has_sort())
     return fmt::format("{} -> {}", fmt::join(list_inputs(request.sort()), " + "), request.sort().output());
+  if (request.has_join())
+    return fmt::format("{}, {} -> {}", request.join().left(), request.join().right(), request.join().output());
   if (request.has_generate()) return request.generate().name();
   if (request.has_put()) return request.put().name();
   if (request.has_import()) return request.import().name();
@@ -170,6 +172,11 @@ std::string format_job_result(const pb::JobStatus& status) {
     if (status.request().sort().has_filter()) text += fmt::format(", {} read", status.input_record_count());
     if (status.request().sort().unique() != pb::keep_all || status.request().sort().has_filter())
       text += fmt::format(", {} dropped", status.dropped_record_count());
+    if (status.has_left()) {
+      text +=
+          fmt::format(", {} read, {} dropped, unmatched: {} left and {} right", status.input_record_count(),
+                      status.dropped_record_count(), status.left().unmatched_count(), status.right().unmatched_count());
+    }
     if (const pb::UnmatchedKeys& keys = status.unmatched_keys(); keys.unmatched_count() > 0)
       text += fmt::format(", {} of {} omitted keys without records", keys.unmatched_count(), keys.key_count());
     if (!status.checksum().empty()) text += ", checksum " + status.checksum();

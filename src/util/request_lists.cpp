@@ -30,6 +30,8 @@ std::vector<std::string> list_inputs(const pb::SortRequest& request) {
 
 std::vector<std::string> list_inputs(const pb::VerifyRequest& request) {
   if (request.input().empty() && request.inputs().empty()) return {};
+  // These may be the two sides of a join.
+  if (request.input().empty() && request.inputs_size() == 2) return {request.inputs(0), request.inputs(1)};
   return list_values("input", request.input(), request.inputs());
 }
 

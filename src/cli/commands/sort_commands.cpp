@@ -8,6 +8,7 @@
 #include "cli/text_output.h"
 #include "io/output_path.h"
 #include "io/paths.h"
+#include "record/query/join_layout.h"
 #include "record/schema/schema.h"
 #include "sort/file/file_sort.h"
 #include "util/cpu_count.h"
@@ -93,6 +94,29 @@ void add_sort_command(Context& context, Command root) {
     const pb::Prediction prediction = context.get_api().plan_job(arguments->request);
     context.print_result(prediction, format_prediction(prediction));
   });
+}
+
+void add_join_command(Context& context, Command root) {
+  const Command command = context.add_client_command(
+      root, "join", "Join two datasets that are sorted by alike keys, and publish the result atomically",
+      {"join payments cards enriched --type left --fields card,amount,holder",
+       "join ledger statement breaks --type full --where \"matched <> 'B' OR amount <> right_amount\""});
+  pb::JoinRequest& request = *declare_job(context, command)->request.mutable_join();
+  command.add_string("LEFT", "", "Sorted dataset whose fields come first", *request.mutable_left()).require();
+  command.add_string("RIGHT", "", "Sorted dataset whose fields follow", *request.mutable_right()).require();
+  command.add_string("OUTPUT", "", "Name of the result", *request.mutable_output()).require();
+  pb::JoinOptions& options = *request.mutable_options();
+  command.add_option(
+      "--type", "inner|left|right|full|left-only|right-only",
+      "Keep the pairs with equal keys, also the unmatched records of a side, or only those (default: inner)",
+      [&options](const std::string& value) { options.set_type(record::parse_join_type(value)); });
+  command.add_option("--key-prefix", "N", "Compare only the first N key fields (default: all)",
+                     [&options](const std::string& value) {
+                       options.set_key_prefix(make_range_parser(1, record::kMaxKeyFieldCount)(value));
+                     });
+  add_selection_options(command, *request.mutable_filter());
+  add_output_dataset_options(command, request,
+                             "--parity from 5 failure domains on, otherwise 2; never less safe than the inputs");
 }
 
 struct SortFileArguments {
@@ -218,7 +242,9 @@ void add_verify_command(Context& context, Command root) {
   pb::VerifyRequest& request = *declare_job(context, command)->request.mutable_verify();
   command.add_string("NAME", "", "Dataset to check", *request.mutable_name()).require();
   command
-      .add_option("--input", "INPUT", "Also require the count and checksum of this dataset; repeatable, for their sum",
+      .add_option("--input", "INPUT",
+                  "Also require the count and checksum of this dataset; repeatable, for their sum, or for the two "
+                  "sides of a join",
                   [&request](const std::string& value) {
                     append_request_value(parse_utf8_string(value), *request.mutable_input(), *request.mutable_inputs());
                   })
@@ -231,6 +257,7 @@ void add_verify_command(Context& context, Command root) {
 void add_sort_commands(Context& context, Command root) {
   add_sort_command(context, root);
   add_sort_file_command(context, root);
+  add_join_command(context, root);
   add_verify_command(context, root);
 }
 

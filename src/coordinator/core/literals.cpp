@@ -5,7 +5,7 @@
 namespace pipesort::coordinator {
 
 pb::JobRequest hide_literals(pb::JobRequest request) {
-  if (request.sort().has_filter()) record::remove_literals(*request.mutable_sort()->mutable_filter());
+  record::remove_literals(request);
   return request;
 }
 

@@ -106,6 +106,14 @@ std::map<std::string, std::vector<pb::Section>> assign_sections(const ManifestPo
                                                                 std::vector<pb::Section> sections,
                                                                 const WorkerMap& workers,
                                                                 const std::set<std::string>& readers) {
+  std::map<std::string, std::uint64_t> remote_counts;
+  return prepare_sections(manifest, std::move(sections), workers,
+                          [&](const pb::Section& section) { return choose_reader(section, readers, remote_counts); });
+}
+
+std::map<std::string, std::vector<pb::Section>> prepare_sections(
+    const ManifestPointer& manifest, std::vector<pb::Section> sections, const WorkerMap& workers,
+    const std::function<std::string(const pb::Section&)>& choose_reader) {
   const storage::ParityIndex index(manifest);
   const std::set<std::uint64_t> lost_file_ids = list_files_to_rebuild(index, sections, workers);
   std::vector<const pb::DataFile*> files;
@@ -117,7 +125,6 @@ std::map<std::string, std::vector<pb::Section>> assign_sections(const ManifestPo
   const std::vector<std::vector<pb::Replica>> replica_lists = order_read_replicas(workers, files);
 
   std::map<std::string, std::vector<pb::Section>> assignment;
-  std::map<std::string, std::uint64_t> remote_counts;
   auto replicas = replica_lists.begin();
   for (pb::Section& section : sections) {
     std::vector<std::uint64_t> rebuilt_file_ids;
@@ -130,7 +137,7 @@ std::map<std::string, std::vector<pb::Section>> assign_sections(const ManifestPo
         ++replicas;
       }
     }
-    const std::string reader = choose_reader(section, readers, remote_counts);
+    const std::string reader = choose_reader(section);
     const auto is_remote = [&](const pb::Replica& replica) { return replica.worker() != reader; };
     for (pb::DataFile& file : *section.mutable_content()->mutable_files()) {
       if (!std::ranges::all_of(file.replicas(), is_remote)) {

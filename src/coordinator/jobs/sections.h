@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -24,6 +25,11 @@ std::map<std::string, std::vector<pb::Section>> assign_sections(const ManifestPo
                                                                 std::vector<pb::Section> sections,
                                                                 const WorkerMap& workers,
                                                                 const std::set<std::string>& readers);
+
+// The same, but `choose_reader` decides. It gets each section with its usable replicas.
+std::map<std::string, std::vector<pb::Section>> prepare_sections(
+    const ManifestPointer& manifest, std::vector<pb::Section> sections, const WorkerMap& workers,
+    const std::function<std::string(const pb::Section&)>& choose_reader);
 
 // Adds `sections` to `destination`, which is a field of `spec`, and the holders' addresses to `spec`.
 void add_sections(pb::DatasetTaskSpec& spec, google::protobuf::RepeatedPtrField<pb::Section>& destination,

@@ -4,6 +4,7 @@
 
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/dataset_scan.h"
+#include "coordinator/jobs/join_check.h"
 #include "record/query/aggregation.h"
 #include "record/schema/schema.h"
 #include "storage/files/manifest_layout.h"
@@ -37,9 +38,12 @@ class VerifyJob final : public Job {
         scan_(context, dataset_, key_) {
     for (const std::string& name : list_inputs(request)) {
       inputs_.push_back(context.get_input(name));
-      if (needs_scan(*inputs_.back())) input_scans_.emplace_back(context, inputs_.back(), record::KeyFieldMessages());
+      if (!dataset_->has_join() && needs_scan(*inputs_.back()))
+        input_scans_.emplace_back(context, inputs_.back(), record::KeyFieldMessages());
     }
-    if (needs_multiset_hash() && !inputs_.empty()) {
+    if (inputs_.size() == 2 && request.inputs(0) == request.inputs(1) && !dataset_->has_join())
+      throw InvalidInputError("input {} is listed twice", request.inputs(0));
+    if (needs_multiset_hash() && !input_scans_.empty()) {
       scan_.enable_multiset_hash();
       for (DatasetScan& scan : input_scans_) scan.enable_multiset_hash();
     }
@@ -57,11 +61,12 @@ class VerifyJob final : public Job {
     const std::uint32_t record_size =
         dataset_->has_filter() ? dataset_->filter().schema().record_size() : dataset_->header().record_size();
     for (const ManifestPointer& input : inputs_) {
-      if (input->header().record_size() == record_size) continue;
+      if (input->header().record_size() == record_size || dataset_->has_join()) continue;
       throw ProofError("{} {} record_size={}, but input {} has record_size={}", subject_,
                        dataset_->has_filter() ? "was filtered from" : "has", record_size, input->header().name(),
                        input->header().record_size());
     }
+    if (dataset_->has_join() && !inputs_.empty()) join_check_.emplace(context_, *dataset_, inputs_);
     if (key_.empty()) context_.add_event("order_not_checked", subject_ + " has no sort key, and none was given");
     context_.set_phase("scan");
     scan_.start([this](const std::vector<ScanSummary>& summaries) {
@@ -81,7 +86,8 @@ class VerifyJob final : public Job {
   void fill_status(pb::JobStatus& status) const override {
     double progress = scan_.get_progress();
     for (const DatasetScan& scan : input_scans_) progress += scan.get_progress();
-    status.set_progress(progress / static_cast<double>(1 + input_scans_.size()));
+    if (join_check_) progress += join_check_->get_progress();
+    status.set_progress(progress / static_cast<double>(1 + input_scans_.size() + (join_check_ ? 1 : 0)));
     if (!tally_) return;
     status.set_record_count(tally_->record_count);
     status.set_checksum(tally_->format_checksum());
@@ -124,6 +130,7 @@ class VerifyJob final : public Job {
 
   void compare_with_inputs() {
     if (inputs_.empty()) return context_.succeed();
+    if (join_check_) return join_check_->start([this](const record::Tally& tally) { compare_with_join(tally); });
     record::Tally stored_tally;
     for (const ManifestPointer& input : inputs_) {
       const record::Tally tally = record::Tally::from_message(input->header().tally());
@@ -132,6 +139,13 @@ class VerifyJob final : public Job {
     }
     if (!dataset_->has_filter()) compare_input_tally(stored_tally, /*has_checksum=*/false);
     scan_inputs(input_scans_.begin());
+  }
+
+  void compare_with_join(const record::Tally& expected_tally) {
+    compare_tallies(subject_, tally_.value_or(record::Tally()),
+                    fmt::format("the join of {} and {}", inputs_[0]->header().name(), inputs_[1]->header().name()),
+                    expected_tally, /*has_checksum=*/true);
+    context_.succeed();
   }
 
   void scan_inputs(std::list<DatasetScan>::iterator scan) {
@@ -194,6 +208,8 @@ class VerifyJob final : public Job {
   DatasetScan scan_;
   // Of the inputs for which needs_scan() holds. They run one after another.
   std::list<DatasetScan> input_scans_;
+  // Instead of those, if the dataset is the output of a join.
+  std::optional<JoinCheck> join_check_;
   std::uint64_t scanned_input_count_ = 0;
   // If the dataset has a filter, these are the results of record::ReferenceFilter.
   record::Tally input_tally_;

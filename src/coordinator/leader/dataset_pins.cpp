@@ -19,14 +19,16 @@ void DatasetPins::acknowledge_placements() {
 }
 
 bool DatasetPins::may_holder_return() const {
-  if (pins_.empty()) return false;
   const TermState& term = cluster_.term;
-  const auto may_return = [&](const WorkerMap::value_type& entry) {
-    return !entry.second.is_live && term.get_seconds() - entry.second.lost_seconds < term.options.input_wait_seconds &&
-           !pins_.front()->get_replicas(entry.first).empty();
-  };
-  return std::ranges::any_of(cluster_.membership.get_workers(), may_return) &&
-         pins_.front()->get_condition(cluster_.membership).health == pb::DatasetStatus::unavailable;
+  return std::ranges::any_of(pins_, [&](const DatasetPin& pin) {
+    const auto may_return = [&](const WorkerMap::value_type& entry) {
+      return !entry.second.is_live &&
+             term.get_seconds() - entry.second.lost_seconds < term.options.input_wait_seconds &&
+             !pin->get_replicas(entry.first).empty();
+    };
+    return std::ranges::any_of(cluster_.membership.get_workers(), may_return) &&
+           pin->get_condition(cluster_.membership).health == pb::DatasetStatus::unavailable;
+  });
 }
 
 // The readers of a generation that has lost its name must still outlast a draining or lost worker.

@@ -7,6 +7,7 @@
 #include "coordinator/leader/pending_validation.h"
 #include "coordinator/sort/control/sort_job.h"
 #include "net/s3/object_url.h"
+#include "record/query/filtered_join.h"
 #include "util/request_lists.h"
 
 namespace pipesort::coordinator {
@@ -30,6 +31,21 @@ JobDescriptor describe_sort_job(const pb::SortRequest& request) {
   job.validate_pending_request = validate_pending_request;
   job.create_job = [](const JobArguments& arguments) -> std::unique_ptr<Job> {
     return std::make_unique<SortJob>(arguments.request.sort(), arguments.context, std::move(arguments.progress));
+  };
+  return job;
+}
+
+JobDescriptor describe_join_job(const pb::JoinRequest& request) {
+  JobDescriptor job{.names = get_output_names(request, request.output())};
+  job.names.inputs = {request.left(), request.right()};
+  job.waits_for_input_in_queue = true;
+  job.reserves_space_late = true;
+  job.validate_pending_request = [](const DatasetRegistry&, const WorkerMap&, const NameWriters&,
+                                    const pb::JobRecord& record) {
+    record::validate_join_filter(record.status().request().join().filter());
+  };
+  job.create_job = [](const JobArguments& arguments) {
+    return create_join_job(arguments.request.join(), arguments.context);
   };
   return job;
 }
@@ -149,6 +165,8 @@ JobDescriptor describe_job(const pb::JobRequest& request) {
   switch (request.kind_case()) {
     case pb::JobRequest::kSort:
       return describe_sort_job(request.sort());
+    case pb::JobRequest::kJoin:
+      return describe_join_job(request.join());
     case pb::JobRequest::kGenerate:
       return describe_generate_job(request.generate());
     case pb::JobRequest::kPut:

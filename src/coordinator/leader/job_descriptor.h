@@ -79,7 +79,7 @@ struct JobDescriptor {
   bool is_repair = false;
   // Data is at risk until it has run, so it goes ahead of the queue, and is preempted only once.
   bool restores_protection = false;
-  // It stays queued while its first input is unavailable, and has a holder that may still return.
+  // It stays queued while an input is unavailable, and has a holder that may still return.
   bool waits_for_input_in_queue = false;
 
   // It can start, and often finish, without a memory budget.

@@ -51,7 +51,10 @@ void JobRunner::publish(pb::Manifest manifest) {
     if (record_count > 0) {
       throw InvalidInputError(
           "{} is empty, and would replace dataset {} with record_count={}; --allow-empty accepts that",
-          manifest.has_filter() ? "the filtered input" : "the input", names.output, record_count);
+          manifest.has_join()     ? "the join"
+          : manifest.has_filter() ? "the filtered input"
+                                  : "the input",
+          names.output, record_count);
     }
   }
   header.set_format_version(storage::choose_format_version(manifest));
@@ -93,6 +96,10 @@ bool JobRunner::try_keep_result() {
   status.set_record_count(succeeded->status().record_count());
   status.set_input_record_count(succeeded->status().input_record_count());
   status.set_dropped_record_count(succeeded->status().dropped_record_count());
+  if (succeeded->status().has_left()) {
+    *status.mutable_left() = succeeded->status().left();
+    *status.mutable_right() = succeeded->status().right();
+  }
   status.set_checksum(succeeded->status().checksum());
   keep_result();
   return true;

@@ -6,7 +6,7 @@
 
 #include "coordinator/health/protection.h"
 #include "coordinator/health/racks.h"
-#include "coordinator/protection/encoding_tasks.h"
+#include "coordinator/protection/output_protection.h"
 #include "coordinator/protection/rack_protection.h"
 #include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/inherited_order.h"
@@ -31,24 +31,6 @@ constexpr double kMaxSpaceFactor = 1024;
 // A disk with this multiple of the mean input, and at least this much, determines the time of the first pass.
 constexpr double kUnevenInputFactor = 1.5;
 constexpr double kMinUnevenInputBytes = 64 * kMiB;
-
-std::uint32_t resolve_output_replica_count(std::uint32_t requested_count, std::uint32_t input_replica_count,
-                                           const WorkerMap& workers) {
-  const std::size_t domain_count = count_known_failure_domains(workers);
-  if (requested_count == 0) return plan::choose_default_replica_count(input_replica_count, domain_count);
-  if (requested_count > std::max<std::size_t>({1, domain_count, input_replica_count})) {
-    throw InvalidInputError("replica_count={} exceeds failure_domain_count={}", requested_count, domain_count);
-  }
-  return requested_count;
-}
-
-bool resolve_parity(const pb::SortRequest& request, bool is_default, const WorkerMap& workers,
-                    const pb::SortProgress& progress) {
-  if (progress.parity_unit_record_count() > 0) return true;
-  if (progress.round_count() > 0) return false;
-  if (request.parity()) validate_parity_request(request.replica_count(), workers);
-  return request.parity() || (request.replica_count() == 0 && is_default);
-}
 
 // Returns the shape of the records that are left to write.
 plan::SortShape get_unfinished_shape(const SortParameters& parameters, WorkerList candidates,
@@ -265,26 +247,20 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
     record_count += input.manifest->header().tally().record_count();
     replica_counts.insert(std::max(1U, input.manifest->header().replica_count()));
   }
-  const bool needs_replicas = needs_replicas_for_racks(replaced, workers);
-  const std::uint32_t max_replica_count =
-      std::max(*replica_counts.rbegin(), needs_replicas ? replaced->header().replica_count() : 0);
-  const bool has_parity = resolve_parity(
-      request, !needs_replicas && plan::is_parity_default(max_replica_count, count_known_failure_domains(workers)),
-      workers, progress);
-  parameters.shape = {
-      .record_count = record_count,
-      .record_size = static_cast<std::uint32_t>(format.get_record_size()),
-      .input_replica_count = *replica_counts.begin(),
-      .output_replica_count =
-          has_parity ? 1 : resolve_output_replica_count(request.replica_count(), max_replica_count, workers),
-      .has_output_parity = has_parity,
-      .exchange_route = request.exchange_route()};
+  ProtectionRequest protection_request{request.replica_count(), request.parity(), *replica_counts.rbegin()};
+  if (progress.parity_unit_record_count() > 0 || progress.round_count() > 0)
+    protection_request.started_with_parity = progress.parity_unit_record_count() > 0;
+  const pb::DatasetHeader protection = choose_output_protection(protection_request, workers, replaced);
+  parameters.shape = {.record_count = record_count,
+                      .record_size = static_cast<std::uint32_t>(format.get_record_size()),
+                      .input_replica_count = *replica_counts.begin(),
+                      .output_replica_count = protection.replica_count(),
+                      .has_output_parity = protection.parity_count() > 0,
+                      .exchange_route = request.exchange_route()};
   if (!parameters.files.empty())
     parameters.shape.mean_input_file_bytes =
         parameters.shape.get_bytes() / static_cast<double>(parameters.files.size());
   parameters.shape.largest_range_factor = progress.largest_range_factor();
-  pb::DatasetHeader protection = describe_output_protection(parameters.shape);
-  inherit_rack_protection(replaced, workers, protection);
   parameters.shape.keeps_rack_protection = protection.keeps_rack_protection();
   describe_input_parity(parameters.inputs, parameters.shape);
   describe_compression(request, parameters.files, parameters.shape);

@@ -25,8 +25,7 @@ pb::JobStatus extract_detail(pb::JobStatus& status) {
         status.mutable_request()->mutable_put()->mutable_source_paths());
   }
   // JobRecord.argument_fingerprint stands for them from now on.
-  if (status.request().sort().has_filter())
-    record::remove_literals(*status.mutable_request()->mutable_sort()->mutable_filter());
+  if (status.has_request()) record::remove_literals(*status.mutable_request());
   return detail;
 }
 

@@ -78,6 +78,7 @@ void Aggregation::add_output_field(pb::SchemaField field) {
     field.set_name(fmt::format("{}_{}", name, number));
   field.set_offset(output_schema_.record_size());
   field.set_overlay(false);
+  field.clear_presence();
   output_schema_.set_record_size(field.offset() + field.length());
   *output_schema_.add_fields() = std::move(field);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "record/query/presence_guards.h"
 #include "record/schema/field_values.h"
 
 namespace pipesort::record {
@@ -19,28 +20,28 @@ constexpr auto kAllIndexes = [] {
 }  // namespace
 
 Condition::Condition(pb::Schema schema, std::string_view text) : schema_(std::move(schema)) {
-  std::size_t predicate_count = 0;
-  root_ = compile(parse_condition(text), predicate_count);
+  const ConditionSyntax syntax = parse_condition(text);
+  std::size_t remaining_count = kMaxPredicateCount;
+  // The limit and the error messages are about the condition as it was written.
+  compile(syntax, remaining_count);
+  remaining_count = SIZE_MAX;
+  root_ = compile(add_presence_guards(schema_, syntax), remaining_count);
 }
 
-Condition::Node Condition::compile(const ConditionSyntax& syntax, std::size_t& predicate_count) const {
+Condition::Node Condition::compile(const ConditionSyntax& syntax, std::size_t& remaining_count) const {
   using Kind = ConditionSyntax::Kind;
   Node node{.is_disjunction = syntax.kind == Kind::kOr, .is_negated = syntax.is_negated};
-  for (const ConditionSyntax& child : syntax.children) node.children.push_back(compile(child, predicate_count));
+  for (const ConditionSyntax& child : syntax.children) node.children.push_back(compile(child, remaining_count));
   if (!node.children.empty()) return node;
-  if (++predicate_count > kMaxPredicateCount) {
+  if (remaining_count-- == 0) {
     throw InvalidInputError("the condition has more than {} comparisons; list values with IN", kMaxPredicateCount);
   }
   if (syntax.kind != Kind::kBetween) {
     node.predicate = compile_predicate(schema_, syntax);
     return node;
   }
-  for (const auto& [order, bound] : {std::pair(kOrderGreater, 1), std::pair(kOrderLess, 2)}) {
-    const ConditionSyntax comparison{.kind = Kind::kCompare,
-                                     .orders = order | kOrderEqual,
-                                     .operands = {syntax.operands[0], syntax.operands[bound]}};
+  for (const ConditionSyntax& comparison : split_between(syntax))
     node.children.push_back({compile_predicate(schema_, comparison)});
-  }
   return node;
 }
 

@@ -30,7 +30,7 @@ class Condition {
     bool is_negated = false;
   };
 
-  Node compile(const ConditionSyntax& syntax, std::size_t& predicate_count) const;
+  Node compile(const ConditionSyntax& syntax, std::size_t& remaining_count) const;
   static void evaluate_node(const Node& node, const PredicateBatch& batch);
   static void evaluate_children(const Node& node, const PredicateBatch& batch);
   // The result of `node` for `record` must be unknown.

@@ -204,4 +204,13 @@ ConditionSyntax parse_condition(std::string_view text) {
   return std::move(state.nodes.front().children.front());
 }
 
+std::vector<ConditionSyntax> split_between(const ConditionSyntax& between) {
+  const auto compare_with_bound = [&](unsigned order, std::size_t index) {
+    return ConditionSyntax{.kind = ConditionSyntax::Kind::kCompare,
+                           .orders = order | kOrderEqual,
+                           .operands = {between.operands[0], between.operands[index]}};
+  };
+  return {compare_with_bound(kOrderGreater, 1), compare_with_bound(kOrderLess, 2)};
+}
+
 }  // namespace pipesort::record

@@ -47,4 +47,7 @@ struct ConditionSyntax {
 // Parses the subset of SQL in docs/filters.md. Throws InvalidInputError, which has a position but no part of `text`.
 ConditionSyntax parse_condition(std::string_view text);
 
+// Returns the two comparisons that a node of the kind kBetween stands for, without its negation.
+std::vector<ConditionSyntax> split_between(const ConditionSyntax& between);
+
 }  // namespace pipesort::record

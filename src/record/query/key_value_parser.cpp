@@ -7,10 +7,12 @@
 namespace pipesort::record {
 
 KeyValueParser::KeyValueParser(const pb::Schema& schema, const KeyFieldMessages& key)
-    : fields_(convert_key_fields(key)), encoding_(&TextEncoding::get(schema.encoding())) {
+    : fields_(convert_key_fields(key)) {
   for (const pb::KeyField& key_field : key) {
     const pb::SchemaField* field = find_named_field(schema, key_field);
     scales_.push_back(field == nullptr || field->type() == pb::SchemaField::decimal ? 0 : field->scale());
+    encodings_.push_back(
+        &TextEncoding::get(field != nullptr && field->has_encoding() ? field->encoding() : schema.encoding()));
   }
 }
 
@@ -23,9 +25,10 @@ KeyValue KeyValueParser::parse(std::size_t field_index, const std::string& text,
     throw InvalidInputError("the value for key {} is not {} hex digits", format_key_field(field), 2 * field.length);
   }
   if (field.is_text()) {
-    std::string bytes = encoding_->encode(text);
-    while (bytes.size() > field.length && bytes.back() == encoding_->get_blank()) bytes.pop_back();
-    if (!may_be_prefix) bytes.append(subtract_saturating(field.length, bytes.size()), encoding_->get_blank());
+    const TextEncoding& encoding = *encodings_[field_index];
+    std::string bytes = encoding.encode(text);
+    while (bytes.size() > field.length && bytes.back() == encoding.get_blank()) bytes.pop_back();
+    if (!may_be_prefix) bytes.append(subtract_saturating(field.length, bytes.size()), encoding.get_blank());
     return parse_raw(field_index, std::move(bytes));
   }
   if (field.blanks_first && text.find_first_not_of(' ') == std::string::npos)

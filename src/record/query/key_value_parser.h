@@ -31,7 +31,7 @@ class KeyValueParser {
 
  private:
   std::vector<KeyField> fields_;
-  const TextEncoding* encoding_;
+  std::vector<const TextEncoding*> encodings_;
   // For each key field: that of the schema's field that it names, or zero.
   std::vector<int> scales_;
 };

@@ -185,8 +185,12 @@ Evaluator compare_readers(const pb::Schema& schema, const Reader& left, const Re
 
 Evaluator compile_field_comparison(const pb::Schema& schema, const pb::SchemaField& left, const pb::SchemaField& right,
                                    unsigned orders) {
-  if (!is_numeric(left) && left.type() == right.type())
+  if (!is_numeric(left) && left.type() == right.type()) {
+    if (&get_field_encoding(schema, left) != &get_field_encoding(schema, right) &&
+        left.type() != pb::SchemaField::bytes)
+      throw InvalidInputError("it cannot be compared with field {}, which has another encoding", right.name());
     return compare_readers(schema, TextReader(schema, left), TextReader(schema, right), orders);
+  }
   if (!is_numeric(left) || !is_numeric(right)) {
     throw InvalidInputError("it cannot be compared with field {} of type {}", right.name(),
                             get_field_type_name(right.type()));

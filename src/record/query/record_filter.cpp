@@ -80,35 +80,44 @@ void RecordFilter::add_output_fields(const pb::Schema& schema,
   output_schema_.clear_fields();
   parts_.clear();
   std::uint64_t size = 0;
-  for (const std::string& name : names) {
-    pb::SchemaField& field = *output_schema_.add_fields() = resolve_field(schema, name);
+  for (const pb::SchemaField& kept_field : resolve_kept_fields(schema, names)) {
+    pb::SchemaField& field = *output_schema_.add_fields() = kept_field;
     if (parts_.empty() || parts_.back().offset + parts_.back().length != field.offset())
       parts_.push_back({field.offset()});
     parts_.back().length += field.length();
     field.set_offset(size);
-    field.set_overlay(false);
     size += field.length();
     validate_record_size(size);
   }
+  for (pb::SchemaField& field : *output_schema_.mutable_fields()) {
+    if (!field.has_presence()) continue;
+    const std::optional<std::size_t> offset = find_output_offset({field.presence().offset(), 1});
+    offset ? field.mutable_presence()->set_offset(*offset) : field.clear_presence();
+  }
   output_schema_.set_record_size(size);
   validate_schema(output_schema_);
+}
+
+std::optional<std::size_t> RecordFilter::find_output_offset(Part bytes) const {
+  std::size_t output_offset = 0;
+  for (const Part& part : parts_) {
+    if (part.offset <= bytes.offset && bytes.offset + bytes.length <= part.offset + part.length)
+      return output_offset + bytes.offset - part.offset;
+    output_offset += part.length;
+  }
+  return std::nullopt;
 }
 
 KeyFieldMessages RecordFilter::project_key() const {
   if (aggregation_) return aggregation_->get_output_key();
   KeyFieldMessages key = key_;
   for (pb::KeyField& field : key) {
-    std::size_t output_offset = 0;
-    const auto part = std::ranges::find_if(parts_, [&](const Part& candidate) {
-      output_offset += candidate.length;
-      return candidate.offset <= field.offset() &&
-             std::size_t{field.offset()} + field.length() <= candidate.offset + candidate.length;
-    });
-    if (part == parts_.end()) {
-      throw InvalidInputError("--fields lacks the key {}; add it, or choose another --key",
+    const std::optional<std::size_t> offset = find_output_offset({field.offset(), field.length()});
+    if (!offset) {
+      throw InvalidInputError("--fields lacks the key {}, by which the output is sorted; add it",
                               field.has_name() ? field.name() : format_key_field(convert_key_field(field)));
     }
-    field.set_offset(output_offset - part->length + field.offset() - part->offset);
+    field.set_offset(*offset);
   }
   return key;
 }
@@ -213,6 +222,11 @@ void remove_literals(pb::RecordFilter& message) {
   if (message.has_condition()) message.set_condition("");
   // Unlike clearing, this frees the memory.
   if (message.has_omitted_keys()) message.set_allocated_omitted_keys(new std::string());
+}
+
+void remove_literals(pb::JobRequest& request) {
+  if (request.sort().has_filter()) remove_literals(*request.mutable_sort()->mutable_filter());
+  if (request.join().has_filter()) remove_literals(*request.mutable_join()->mutable_filter());
 }
 
 }  // namespace pipesort::record

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "proto/api.pb.h"
 #include "proto/record_filter.pb.h"
 #include "record/query/aggregation.h"
 #include "record/query/condition.h"
@@ -93,6 +94,8 @@ class RecordFilter {
   };
 
   void add_output_fields(const pb::Schema& schema, const google::protobuf::RepeatedPtrField<std::string>& names);
+  // Returns where the output has these bytes of the input, if it has them in one piece.
+  std::optional<std::size_t> find_output_offset(Part bytes) const;
   void copy_parts(Bytes records, std::uint64_t first_ordinal, std::span<const std::uint64_t> ordinals,
                   std::vector<std::byte>& output) const;
 
@@ -120,5 +123,6 @@ void validate_unique_mode(const pb::RecordFilter& message, pb::UniqueMode unique
 
 // Empties the condition and the omitted keys, which may have card numbers.
 void remove_literals(pb::RecordFilter& message);
+void remove_literals(pb::JobRequest& request);
 
 }  // namespace pipesort::record

@@ -3,6 +3,7 @@
 #include "record/query/aggregation.h"
 #include "record/query/key_lines.h"
 #include "record/query/key_value_parser.h"
+#include "record/query/presence_guards.h"
 #include "record/schema/schema.h"
 
 namespace pipesort::record {
@@ -64,7 +65,8 @@ ReferenceFilter::ReferenceFilter(const pb::SortFilter& message)
       key_(convert_key_fields(message.key())),
       has_count_(message.options().counts_records()) {
   const pb::RecordFilter& options = message.options();
-  if (options.has_condition()) condition_.emplace(schema_, parse_condition(options.condition()));
+  if (options.has_condition())
+    condition_.emplace(schema_, add_presence_guards(schema_, parse_condition(options.condition())));
   const KeyValueParser parser(schema_, message.key());
   for (const KeyLine& line : split_key_lines("--omit-keys-from", options.omitted_keys())) {
     std::string text;
@@ -74,7 +76,7 @@ ReferenceFilter::ReferenceFilter(const pb::SortFilter& message)
     }
     omitted_keys_.insert(std::move(text));
   }
-  for (const std::string& name : options.fields()) kept_fields_.push_back(resolve_field(schema_, name));
+  kept_fields_ = resolve_kept_fields(schema_, options.fields());
   for (const std::string& name : options.sum_fields()) summed_fields_.push_back(resolve_field(schema_, name));
   if (!Aggregation::is_needed(options)) return;
   const Aggregation layout(options, schema_, message.key());

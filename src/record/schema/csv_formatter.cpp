@@ -108,7 +108,7 @@ std::string CsvFormatter::format_rows(Bytes records, std::uint64_t first_ordinal
     char* output = row;
     for (const Column& column : columns_) {
       const std::string_view value = view_field(column.field, &records[offset]);
-      output = write_value(column, value, output);
+      if (is_present(column.field, &records[offset])) output = write_value(column, value, output);
       if (output == nullptr) {
         throw InvalidKeyError(first_ordinal + offset / schema_.record_size(),
                               describe_invalid_field(schema_, column.field, value));

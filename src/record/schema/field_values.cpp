@@ -36,14 +36,17 @@ Decimal read_unscaled_number(const pb::SchemaField& field, std::string_view valu
 }
 
 const TextEncoding& get_field_encoding(const pb::Schema& schema, const pb::SchemaField& field) {
-  return TextEncoding::get(field.type() == pb::SchemaField::ebcdic ? "us-ascii" : schema.encoding());
+  return TextEncoding::get(field.type() == pb::SchemaField::ebcdic ? "us-ascii"
+                           : field.has_encoding()                  ? field.encoding()
+                                                                   : schema.encoding());
 }
 
 std::string describe_invalid_field(const pb::Schema& schema, const pb::SchemaField& field, std::string_view value) {
   if (field.type() == pb::SchemaField::text) {
+    const TextEncoding& encoding = get_field_encoding(schema, field);
     return fmt::format(
         "has text in field {} that is not valid {}; give the schema its --encoding, such as ebcdic or cp1252",
-        field.name(), schema.encoding().empty() ? "UTF-8" : schema.encoding());
+        field.name(), encoding.is_utf8() ? "UTF-8" : encoding.get_name());
   }
   if (is_blank_value(value)) {
     return fmt::format("has only {} in field {}, and no number",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 #include <unordered_set>
 
 #include "record/key_values.h"
@@ -52,8 +53,12 @@ void validate_scale(const pb::SchemaField& field) {
 
 std::string describe_field(const pb::SchemaField& field) {
   return fmt::format(
-      "{} at {}:{}:{}{}{}", field.name(), field.offset(), field.length(), get_field_type_name(field.type()),
-      field.scale() == 0 ? "" : fmt::format(" with scale={}", field.scale()), field.overlay() ? " as an overlay" : "");
+      "{} at {}:{}:{}{}{}{}{}", field.name(), field.offset(), field.length(), get_field_type_name(field.type()),
+      field.scale() == 0 ? "" : fmt::format(" with scale={}", field.scale()), field.overlay() ? " as an overlay" : "",
+      field.has_encoding() ? fmt::format(" with encoding {:?}", field.encoding()) : "",
+      field.has_presence() ? fmt::format(" of the {} side with matched_offset={}",
+                                         field.presence().is_right() ? "right" : "left", field.presence().offset())
+                           : "");
 }
 
 // Returns an empty string if there is none.
@@ -143,6 +148,11 @@ void validate_schema_field(const pb::SchemaField& field, std::size_t record_size
   validate_field_name(field.name());
   validate_field(fmt::format("field {}", field.name()), get_key_field(field), record_size);
   validate_scale(field);
+  if (field.has_encoding()) TextEncoding::get(field.encoding());
+  if (field.presence().offset() >= record_size) {
+    throw InvalidInputError("field {} has matched_offset={}, but record_size={}", field.name(),
+                            field.presence().offset(), record_size);
+  }
 }
 
 void validate_schema(const pb::Schema& schema) {
@@ -154,7 +164,7 @@ void validate_schema(const pb::Schema& schema) {
   if (const std::size_t size = schema.ByteSizeLong(); size > kMaxSchemaBytes) {
     throw InvalidInputError("the schema takes {} bytes, expected at most {}", size, kMaxSchemaBytes);
   }
-  const TextEncoding& encoding = TextEncoding::get(schema.encoding());
+  const TextEncoding& schema_encoding = TextEncoding::get(schema.encoding());
   std::unordered_set<std::string> names;
   std::uint64_t column_bytes = 0;
   for (const pb::SchemaField& field : schema.fields()) {
@@ -162,6 +172,7 @@ void validate_schema(const pb::Schema& schema) {
     if (!names.insert(normalize_field_name(field.name())).second) {
       throw InvalidInputError("the schema has two fields named {}; case does not matter, and - equals _", field.name());
     }
+    const TextEncoding& encoding = field.has_encoding() ? TextEncoding::get(field.encoding()) : schema_encoding;
     if (encoding.is_ebcdic() && (field.type() == pb::SchemaField::ebcdic || field.type() == pb::SchemaField::decimal)) {
       throw InvalidInputError("field {} has the type {}, which is for ASCII; with encoding {}, use text or zoned",
                               field.name(), get_field_type_name(field.type()), encoding.get_name());
@@ -227,6 +238,27 @@ pb::SchemaField resolve_field(const pb::Schema& schema, std::string_view text) {
   } catch (const InvalidInputError& error) {
     throw InvalidInputError("field {:?}: {}", text.substr(0, kMaxFieldNameSize), error.what());
   }
+}
+
+std::vector<pb::SchemaField> resolve_kept_fields(const pb::Schema& schema,
+                                                 const google::protobuf::RepeatedPtrField<std::string>& names) {
+  std::vector<pb::SchemaField> fields;
+  std::set<std::uint32_t> offsets;
+  for (const std::string& name : names) {
+    pb::SchemaField& field = fields.emplace_back(resolve_field(schema, name));
+    field.set_overlay(false);
+    if (field.has_presence() && !has_blank_value(field)) offsets.insert(field.presence().offset());
+  }
+  for (const std::uint32_t offset : offsets) {
+    const auto contains_byte = [&](const pb::SchemaField& field) { return offset - field.offset() < field.length(); };
+    if (std::ranges::any_of(fields, contains_byte)) continue;
+    const auto named_field = std::ranges::find_if(
+        schema.fields(), [&](const pb::SchemaField& field) { return field.offset() == offset && field.length() == 1; });
+    fields.push_back(named_field != schema.fields().end() ? *named_field
+                                                          : resolve_field(schema, fmt::format("{}:1:bytes", offset)));
+    fields.back().set_overlay(true);
+  }
+  return fields;
 }
 
 KeyFieldMessages resolve_key_names(const pb::Schema& schema, KeyFieldMessages key) {

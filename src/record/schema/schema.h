@@ -30,6 +30,9 @@ inline bool is_numeric(const pb::SchemaField& field) {
          field.type() != pb::SchemaField::text;
 }
 
+// Returns whether blanks in `field` stand for no value, as opposed to being one.
+inline bool has_blank_value(const pb::SchemaField& field) { return field.type() >= pb::SchemaField::packed; }
+
 // Two names denote the same field if their results are equal: case does not matter, and - equals _.
 std::string normalize_field_name(std::string_view name);
 
@@ -62,6 +65,11 @@ pb::SchemaField parse_field_position(std::string_view text);
 
 // Resolves a name or OFFSET:LENGTH[:TYPE]. The name of the latter is that text, with _ for each colon.
 pb::SchemaField resolve_field(const pb::Schema& schema, std::string_view text);
+
+// Resolves the fields of --fields, none of which is an overlay then. If only a byte that they lack shows whether one of
+// them is present, that byte follows as an overlay.
+std::vector<pb::SchemaField> resolve_kept_fields(const pb::Schema& schema,
+                                                 const google::protobuf::RepeatedPtrField<std::string>& names);
 
 // Gives each field of `key` that has a name the offset, length, type and spelling of that field of `schema`.
 KeyFieldMessages resolve_key_names(const pb::Schema& schema, KeyFieldMessages key);

@@ -70,6 +70,10 @@ class DatasetTask final : public Task {
         return run_key_index_task(run_, stop);
       case pb::DatasetTaskSpec::kConvert:
         return run_convert_task(run_, stop);
+      case pb::DatasetTaskSpec::kJoinSearch:
+        return run_join_search_task(run_, stop);
+      case pb::DatasetTaskSpec::kJoin:
+        return run_join_task(run_, stop);
       case pb::DatasetTaskSpec::KIND_NOT_SET:
         break;
     }

@@ -80,6 +80,8 @@ void process_disk_queues(const DiskQueues<Item>& queues, const std::stop_token& 
 void run_generate_task(TaskRun& run, const std::stop_token& stop);
 void run_ingest_task(TaskRun& run, const std::stop_token& stop);
 void run_key_index_task(TaskRun& run, const std::stop_token& stop);
+void run_join_search_task(TaskRun& run, const std::stop_token& stop);
+void run_join_task(TaskRun& run, const std::stop_token& stop);
 void run_copy_task(TaskRun& run, const std::stop_token& stop);
 void run_confirm_task(TaskRun& run, const std::stop_token& stop);
 void run_discard_task(TaskRun& run, const std::stop_token& stop);

@@ -50,6 +50,21 @@ def list_total_columns(key, summed_columns, has_count):
     return [replace(column, offset=offset) for column, offset in zip(columns, offsets)]
 
 
+def connect_database(encoding):
+    database = sqlite3.connect(":memory:")
+    database.create_collation("exact", lambda left, right: compare(Decimal(left), Decimal(right)))
+    database.create_collation("encoded", lambda left, right: compare(left.encode(encoding), right.encode(encoding)))
+    database.create_aggregate("exact_sum", 1, ExactSum)
+    database.execute("PRAGMA case_sensitive_like = true")
+    return database
+
+
+def define_columns(columns):
+    return ", ".join(
+        f"{column.name} TEXT COLLATE {'encoded' if column.type == 'text' else 'exact'}" for column in columns
+    )
+
+
 class Table:
     """Records, and their values in SQLite. An invalid number is NULL, and numbers are text with an exact collation."""
 
@@ -69,16 +84,8 @@ class Table:
         self.database = self.load_database()
 
     def load_database(self):
-        encoding = self.columns[0].encoding
-        database = sqlite3.connect(":memory:")
-        database.create_collation("exact", lambda left, right: compare(Decimal(left), Decimal(right)))
-        database.create_collation("encoded", lambda left, right: compare(left.encode(encoding), right.encode(encoding)))
-        database.create_aggregate("exact_sum", 1, ExactSum)
-        database.execute("PRAGMA case_sensitive_like = true")
-        definitions = [
-            f"{column.name} TEXT COLLATE {'encoded' if column.type == 'text' else 'exact'}" for column in self.columns
-        ]
-        database.execute(f"CREATE TABLE records ({', '.join(definitions)})")
+        database = connect_database(self.columns[0].encoding)
+        database.execute(f"CREATE TABLE records ({define_columns(self.columns)})")
         rows = [[None if value is None else str(value) for value in row] for row in self.rows]
         database.executemany(f"INSERT INTO records VALUES ({', '.join('?' * len(self.columns))})", rows)
         return database

@@ -13,11 +13,12 @@ import pytest
 from harness.mounts import mount_cluster, requires_fuse
 from harness.program import BINARY, REPOSITORY
 from harness.records import assert_same_records
+from harness.schemas import Column, write_schema
 
 COOKBOOK = (REPOSITORY / "docs" / "cookbook.md").read_text()
 EXAMPLES = re.findall(r"```\w+\n(.*?)```", COOKBOOK, re.S)
 MERGE, NIGHTS, ERASURE, GROUP_BY, PARTITION_LIKE, JOIN, *DFSORT_EXAMPLES = EXAMPLES
-CONTROL_STATEMENTS, SORT_FILE, COPYBOOK, _, SELECTION, _, SUMMATION = DFSORT_EXAMPLES
+CONTROL_STATEMENTS, SORT_FILE, COPYBOOK, _, SELECTION, _, SUMMATION, RECONCILIATION, _, JOINKEYS = DFSORT_EXAMPLES
 PAYMENT = struct.Struct(">16sqq")
 
 
@@ -190,6 +191,29 @@ def test_sort_file_omits_and_sums(tmp_path):
     assert len(totals) == 3
     expected = b"".join(merchant + bytes.fromhex(f"{total:025}c") for merchant, total in sorted(totals.items()))
     assert_same_records((tmp_path / "totals").read_bytes(), expected, 19)
+
+
+def test_reconciliation_lists_missing_entries_and_other_amounts(cluster, tmp_path):
+    schema = write_schema(tmp_path / "entry.toml", [Column("reference", 0, 4), Column("amount", 4, 5, "packed", 2)])
+    entries = {"ledger": "d,4.00 a,1.00 b,2.50 e,0", "statement": "c,3.00 b,2.05 a,1.00 d,4"}
+    for name, rows in entries.items():
+        (tmp_path / "entries.csv").write_text("\n".join(["reference,amount", *rows.split()]))
+        cluster.run("put", name, tmp_path / "entries.csv", "--schema", schema)
+    run_script(RECONCILIATION, tmp_path, PIPESORT_CLUSTER=cluster.client_config)
+    expected = ["reference,amount,right_amount,matched", "b,2.50,2.05,B", "c,,3.00,R", "e,0.00,,L"]
+    assert (tmp_path / "breaks.csv").read_text().split() == expected
+
+
+def test_join_equals_the_joinkeys_statements(cluster, tmp_path):
+    sales = sorted(write_sales(tmp_path), key=lambda sale: sale[:6])
+    names = {key.encode("cp037"): f"Shop {key:15}".encode("cp037") for key in ("ACME 2", "other ", "1ACME ")}
+    (tmp_path / "merchants.dat").write_bytes(b"".join(name + key for key, name in names.items()))
+    (tmp_path / "SALE.cpy").write_text(COPYBOOK)
+    (tmp_path / "MERCHANT.cpy").write_text("01 SHOP.\n 05 NAME PIC X(20).\n 05 MERCHANT PIC X(6).\n")
+    run_script(JOINKEYS, tmp_path, PIPESORT_CLUSTER=cluster.client_config)
+    endings = {key: name + "B".encode("cp037") for key, name in names.items()}
+    expected = b"".join(sale[:11] + endings.get(sale[:6], "L".rjust(21).encode("cp037")) for sale in sales)
+    assert_same_records((tmp_path / "sortout").read_bytes(), expected, 32)
 
 
 def test_erasure_removes_exactly_the_listed_cards(payments):
