@@ -24,6 +24,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary", type=Path, default=BUILD_DIRECTORY / "pipesort")
     parser.add_argument("--nodes", type=int, default=2)
     parser.add_argument("--disks", type=int, default=4, help="per node; input and memory scale with it")
+    parser.add_argument("--input-mb", type=float, help="per node, instead of the profile's")
+    parser.add_argument("--memory-mb", type=float, help="per node, instead of the profile's")
+    parser.add_argument("--disk-mb", type=float, help="per second, instead of the profile's")
+    parser.add_argument("--threads", type=int, default=4, help="per worker")
+    parser.add_argument("--distribution", default="uniform", help="as in pipesort generate")
+    parser.add_argument("--compress", action="store_true", help="the input and the output")
     parser.add_argument("--parity", action="store_true", help="protect the output; otherwise it has one copy")
     parser.add_argument("--calibrate", action="store_true", help="run pipesort calibrate before the sort")
     parser.add_argument("--hole-mib", type=int, help="split the free space into holes of this size")
@@ -83,6 +89,8 @@ def measure_sort(cluster: LocalCluster, disks: list[Disk], profile: Profile, opt
     return {
         "seconds": round(seconds, 2),
         "t2_ratio": round(seconds / profile.compute_two_pass_seconds(), 3),
+        "phases": {name: round(phase_seconds, 2) for name, phase_seconds in status["phases"].items()},
+        "cpu_seconds": round(sum(node["cpu_seconds"] for node in status["nodes"]), 1),
         "mean_per_disk": {name: round(sum(delta[name] for delta in deltas) / len(deltas), 2) for name in deltas[0]},
         "stream_switch_count": sum(disk["seek_count"] for node in status["nodes"] for disk in node["disks"]),
         "output_file_count": len(output_paths),
@@ -105,7 +113,8 @@ def run_cluster(cluster: LocalCluster, disks: list[Disk], profile: Profile, argu
     result["calibration"] = [disk for node in nodes for disk in node["hardware"]["disks"]]
     set_throttled(disks, False)
     record_count = int(arguments.nodes * profile.input_bytes / RECORD_SIZE)
-    cluster.run("generate", "input", "--records", record_count, "--replicas", 1, "--seed", result["seed"])
+    content = ["--distribution", arguments.distribution, "--seed", result["seed"], *["--compress"] * arguments.compress]
+    cluster.run("generate", "input", "--records", record_count, "--replicas", 1, *content)
     set_throttled(disks, True)
     result |= measure_sort(cluster, disks, profile, ["--parity"] if arguments.parity else ["--replicas", "1"])
     set_throttled(disks, False)
@@ -117,13 +126,19 @@ def main() -> None:
     arguments = parse_arguments()
     profile = PROFILES[arguments.profile]
     scale = arguments.disks / profile.disk_count
-    profile = dataclasses.replace(profile, disk_count=arguments.disks, input_bytes=profile.input_bytes * scale,
-                                  memory_bytes=int(profile.memory_bytes * scale))
+    profile = dataclasses.replace(
+        profile,
+        disk_count=arguments.disks,
+        input_bytes=arguments.input_mb * 1e6 if arguments.input_mb else profile.input_bytes * scale,
+        memory_bytes=int(arguments.memory_mb * 1e6 if arguments.memory_mb else profile.memory_bytes * scale),
+        disk_rate=arguments.disk_mb * 1e6 if arguments.disk_mb else profile.disk_rate,
+    )
     with create_disks(arguments.nodes * arguments.disks, profile.disk_rate, arguments) as disks:
         for index, disk in enumerate(disks):
             restrict_free_space(disk, arguments.hole_mib, index in arguments.inner_disks)
         cluster = LocalCluster(arguments.binary.resolve(), disks[0].mount_point.with_name("cluster"))
-        cluster.start("--nodes", arguments.nodes, "--disks", arguments.disks, "--memory", profile.memory_bytes)
+        resources = ["--disks", arguments.disks, "--memory", profile.memory_bytes, "--threads", arguments.threads]
+        cluster.start("--nodes", arguments.nodes, *resources)
         try:
             print(json.dumps(run_cluster(cluster, disks, profile, arguments)))
         finally:

@@ -40,10 +40,11 @@ void benchmark_frames(benchmark::State& state, const std::string& distribution, 
 }
 
 void register_benchmarks(const std::string& distribution) {
-  for (const FrameEncoding encoding : {FrameEncoding::kRows, FrameEncoding::kColumns}) {
+  for (const auto& [encoding, encoding_name] : {std::pair(FrameEncoding::kRows, "/rows"),
+                                                {FrameEncoding::kColumns, "/columns"},
+                                                {FrameEncoding::kPackedColumns, "/packed"}}) {
     for (const bool decodes : {false, true}) {
-      const std::string name =
-          distribution + (encoding == FrameEncoding::kRows ? "/rows" : "/columns") + (decodes ? "/decode" : "/encode");
+      const std::string name = distribution + encoding_name + (decodes ? "/decode" : "/encode");
       benchmark::RegisterBenchmark(name.c_str(), benchmark_frames, distribution, encoding, decodes)
           ->Arg(100)
           ->Arg(1000);

@@ -52,8 +52,11 @@ net::Transport& Context::get_transport() {
   // The event loop thread must inherit the signal mask.
   get_stop_token();
   const client::ClientConfig& config = get_config();
-  return transport_.emplace(net::TransportOptions{
-      .credentials = net::load_client_credentials(config.credentials_directory), .force_tls = config.tls});
+  // A client has few connections, and no sort that its network threads would disturb.
+  return transport_.emplace(
+      net::TransportOptions{.credentials = net::load_client_credentials(config.credentials_directory),
+                            .force_tls = config.tls,
+                            .max_shard_load = 0});
 }
 
 void Context::print_result(const std::string& json, const std::string& text) {

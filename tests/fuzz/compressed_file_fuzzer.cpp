@@ -62,7 +62,8 @@ void test_input(std::string_view input) {
   const auto record_size = provider.ConsumeIntegralInRange<std::size_t>(1, 200);
   const auto record_count = provider.ConsumeIntegral<std::uint16_t>();
   const auto frame_record_count = provider.ConsumeIntegral<std::uint32_t>();
-  const auto encoding = provider.ConsumeBool() ? record::FrameEncoding::kRows : record::FrameEncoding::kColumns;
+  const auto encoding = provider.PickValueInArray(
+      {record::FrameEncoding::kRows, record::FrameEncoding::kColumns, record::FrameEncoding::kPackedColumns});
   const auto damage = static_cast<std::byte>(provider.ConsumeIntegral<std::uint8_t>());
   const std::vector<std::byte> bytes = provider.ConsumeRemainingBytes<std::byte>();
 

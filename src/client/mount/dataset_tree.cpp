@@ -7,6 +7,7 @@
 #include "client/mount/partition_owner.h"
 #include "io/process_status.h"
 #include "net/transport/address.h"
+#include "storage/files/buffers.h"
 #include "storage/files/manifest_layout.h"
 #include "util/hex.h"
 #include "util/json.h"
@@ -298,15 +299,17 @@ StreamPool::PendingRead DatasetTree::start_read(std::uint64_t handle, std::uint6
   if (!is_partition(file.inode)) {
     const MutexLock lock(mutex_);
     const std::string& json = find_generation(file.inode)->manifest_json;
-    return [text = json.substr(std::min(offset, json.size()), size)](MutableBytes output, const std::stop_token&) {
-      return text.copy(reinterpret_cast<char*>(output.data()), output.size());
+    return [text = json.substr(std::min(offset, json.size()), size)](const std::stop_token&) {
+      Buffer bytes = storage::allocate_heap_buffer(text.size());
+      std::ranges::copy(std::as_bytes(std::span(text)), bytes.data());
+      return bytes;
     };
   }
   return [file, read = streams_.start_read(file.pin, get_partition_index(file.inode), offset, size)](
-             MutableBytes output, const std::stop_token& stop) {
-    const std::size_t byte_count = read(output, stop);
-    file.pin->record_read(file.local_user, byte_count);
-    return byte_count;
+             const std::stop_token& stop) {
+    Buffer bytes = read(stop);
+    file.pin->record_read(file.local_user, bytes.size());
+    return bytes;
   };
 }
 

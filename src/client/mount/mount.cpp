@@ -157,9 +157,8 @@ void handle_read(fuse_req_t request, fuse_ino_t /*inode*/, std::size_t size, off
   serve_call(Call(request), [&](const Call& received_call) {
     const StreamPool::PendingRead read = received_call.state.tree.start_read(file->fh, offset, size);
     post_call(received_call, &MountState::read_threads, [=](const Call& call) {
-      thread_local std::vector<char> buffer;
-      buffer.resize(std::max(buffer.size(), size));
-      call.send_reply(fuse_reply_buf, buffer.data(), read(std::as_writable_bytes(std::span(buffer)), call.state.stop));
+      const Buffer bytes = read(call.state.stop);
+      call.send_reply(fuse_reply_buf, reinterpret_cast<const char*>(bytes.data()), bytes.size());
     });
   });
 }

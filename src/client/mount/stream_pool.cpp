@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "storage/files/buffers.h"
 #include "storage/files/manifest_layout.h"
 #include "util/concurrency/wait.h"
 
@@ -23,6 +24,8 @@ constexpr std::size_t kMaxPooledStreamCount = 256;
 // A partition's other streams are mostly abandoned ones, each left by a seek.
 constexpr std::size_t kMaxStreamCountPerPartition = 32;
 constexpr double kIdleTimeoutSeconds = 30;
+// A stream counts as active for this long after a read beyond its first window.
+constexpr double kActiveSeconds = 1;
 
 }  // namespace
 
@@ -37,26 +40,36 @@ class StreamPool::Stream {
   ~Stream() { pool_.used_bytes_ -= memory_bytes_; }
 
   // Waits for the reads with a lower `read_index`. The range must follow theirs, and lie within the partition.
-  void read(std::uint64_t read_index, PinnedDataset& dataset, std::uint64_t offset, MutableBytes output,
-            const std::stop_token& stop) {
+  Buffer read(std::uint64_t read_index, PinnedDataset& dataset, std::uint64_t offset, std::size_t size,
+              const std::stop_token& stop) {
     MutexLock lock(mutex_);
     wait_until(read_started_, lock, stop, [&]() REQUIRES(mutex_) { return read_count_ == read_index; });
     ++read_count_;
     read_started_.notify_all();
-    while (!output.empty()) {
-      while (offset >= buffer_offset_ + buffer_.size()) read_next_buffer(dataset, stop);
-      const Bytes source = buffer_.get_bytes().subspan(offset - buffer_offset_);
-      const std::size_t size = std::min(output.size(), source.size());
-      std::memcpy(output.data(), source.data(), size);
-      output = output.subspan(size);
-      offset += size;
+    if (size == 0) return {};
+    if (const MutableBytes bytes = seek_bytes(dataset, offset, size, stop); bytes.size() == size)
+      return storage::slice_buffer(buffer_, bytes);
+    // A read that held several buffers could wait forever for the next.
+    Buffer copy = storage::allocate_heap_buffer(size);
+    for (std::size_t copied_size = 0; copied_size < size;) {
+      const Bytes bytes = seek_bytes(dataset, offset + copied_size, size - copied_size, stop);
+      std::ranges::copy(bytes, copy.data() + copied_size);
+      copied_size += bytes.size();
     }
+    return copy;
   }
 
  private:
+  // Advances buffer_ to `offset`, and returns up to `max_size` of its bytes from there.
+  MutableBytes seek_bytes(PinnedDataset& dataset, std::uint64_t offset, std::size_t max_size,
+                          const std::stop_token& stop) REQUIRES(mutex_) {
+    while (!buffer_ || offset >= buffer_offset_ + buffer_->size()) read_next_buffer(dataset, stop);
+    const MutableBytes bytes = buffer_->get_bytes().subspan(offset - buffer_offset_);
+    return bytes.first(std::min(max_size, bytes.size()));
+  }
+
   void read_next_buffer(PinnedDataset& dataset, const std::stop_token& stop) REQUIRES(mutex_) {
-    buffer_offset_ += buffer_.size();
-    buffer_ = {};
+    if (buffer_) buffer_offset_ += std::exchange(buffer_, nullptr)->size();
     Buffer buffer;
     try {
       buffer = fetch_buffer(dataset, stop);
@@ -66,7 +79,7 @@ class StreamPool::Stream {
       buffer = fetch_buffer(dataset, stop);
     }
     verify_checksum(dataset.get_manifest(), buffer.get_bytes());
-    buffer_ = std::move(buffer);
+    buffer_ = std::make_shared<const Buffer>(std::move(buffer));
   }
 
   // After an exception, the next call opens a new window.
@@ -89,7 +102,11 @@ class StreamPool::Stream {
     window_bytes_ = is_scan ? kMaxReaderMemoryBytes
                             : std::clamp(window_bytes_ * kWindowGrowthFactor, kFirstWindowBytes, kMaxReaderMemoryBytes);
     const std::size_t free_bytes = subtract_saturating(kReadAheadBudgetBytes, pool_.used_bytes_);
-    memory_bytes_ = std::max(kMinReaderBytes, std::min(window_bytes_, free_bytes / 2));
+    // The streams of one partition share its disks, so together they need only the read-ahead of one.
+    const std::size_t stream_count =
+        pool_.count_active_streams({dataset.get_manifest().header().dataset_id(), partition_index_});
+    const std::size_t shared_bytes = kMaxReaderMemoryBytes / std::max<std::size_t>(stream_count, 1);
+    memory_bytes_ = std::max(kMinReaderBytes, std::min({window_bytes_, shared_bytes, free_bytes / 2}));
     pool_.used_bytes_ += memory_bytes_;
     const std::size_t record_size = dataset.get_manifest().header().record_size();
     const std::uint64_t record_count =
@@ -124,7 +141,7 @@ class StreamPool::Stream {
   std::size_t memory_bytes_ GUARDED_BY(mutex_) = 0;
   std::unique_ptr<storage::PartitionReader> reader_ GUARDED_BY(mutex_);
   // The latest records, and their byte offset in the partition.
-  Buffer buffer_ GUARDED_BY(mutex_);
+  std::shared_ptr<const Buffer> buffer_ GUARDED_BY(mutex_);
   std::uint64_t buffer_offset_ GUARDED_BY(mutex_);
   record::Tally tally_ GUARDED_BY(mutex_);
 };
@@ -147,7 +164,8 @@ StreamPool::PendingRead StreamPool::start_read(const std::shared_ptr<PinnedDatas
   if (match != entries_.end()) {
     entries_.splice(entries_.begin(), entries_, match);
   } else {
-    entries_.push_front({key, std::make_shared<Stream>(*this, partition_index, round_down(offset, record_size))});
+    entries_.push_front(
+        {key, std::make_shared<Stream>(*this, partition_index, round_down(offset, record_size)), offset});
     std::size_t count = 0;
     entries_.remove_if([&](const Entry& entry) { return entry.key == key && ++count > kMaxStreamCountPerPartition; });
     if (entries_.size() > kMaxPooledStreamCount) entries_.pop_back();
@@ -155,10 +173,17 @@ StreamPool::PendingRead StreamPool::start_read(const std::shared_ptr<PinnedDatas
   Entry& entry = entries_.front();
   entry.end_offset = offset + size;
   entry.idle_time.restart();
-  return [=, stream = entry.stream, read_index = entry.read_count++](MutableBytes output, const std::stop_token& stop) {
-    stream->read(read_index, *dataset, offset, output.first(size), stop);
-    return size;
+  return [=, stream = entry.stream, read_index = entry.read_count++](const std::stop_token& stop) {
+    return stream->read(read_index, *dataset, offset, size, stop);
   };
+}
+
+std::size_t StreamPool::count_active_streams(const PartitionKey& key) {
+  const MutexLock lock(mutex_);
+  return std::ranges::count_if(entries_, [&](const Entry& entry) {
+    return entry.key == key && entry.end_offset - entry.start_offset > kFirstWindowBytes &&
+           entry.idle_time.get_seconds() < kActiveSeconds;
+  });
 }
 
 void StreamPool::close_streams(std::uint64_t dataset_id, int partition_index) {

@@ -19,9 +19,10 @@ inline constexpr std::size_t kStreamArenaBytes = 2 * kGiB;
 // that it has delivered, until it keeps all disks of the partition busy. Thread-safe.
 class StreamPool {
  public:
-  // Fills a buffer of the requested size, and returns the size read, which is less only at the partition's end. Throws
-  // like PartitionReader, and CorruptionError once a stream has found that the partition differs from the manifest.
-  using PendingRead = std::function<std::size_t(MutableBytes output, const std::stop_token& stop)>;
+  // Returns the requested bytes, which are fewer only at the partition's end. Later reads may wait until the result is
+  // released. Throws like PartitionReader, and CorruptionError once a stream has found that the partition differs from
+  // the manifest.
+  using PendingRead = std::function<Buffer(const std::stop_token& stop)>;
 
   // Does not block. Each result must be called once, and waits for the earlier ones of its stream. So the kernel may
   // have several reads of one consumer in flight, on any threads.
@@ -41,10 +42,14 @@ class StreamPool {
     PartitionKey key;
     std::shared_ptr<Stream> stream;
     // Of the reads that have been started.
+    std::uint64_t start_offset = 0;
     std::uint64_t read_count = 0;
     std::uint64_t end_offset = 0;
     Stopwatch idle_time;
   };
+
+  // Returns the streams of a partition that are being read sequentially.
+  std::size_t count_active_streams(const PartitionKey& key);
 
   // The read-ahead memory of all streams.
   std::atomic<std::size_t> used_bytes_ = 0;

@@ -14,6 +14,13 @@ namespace {
 // Calls of different lanes use different connections.
 enum class Lane : std::uint8_t { kSmall, kUpload, kDownload, kSingleUse };
 
+// A client opens a further connection to an address when each has this much in flight.
+constexpr std::size_t kMinBusySessionBytes = 8 * kMiB;
+
+bool is_busy(const std::shared_ptr<RpcClientSession>& session) {
+  return session && session->get_pending_bytes() >= kMinBusySessionBytes;
+}
+
 Lane choose_lane(const RpcRequest& request) {
   if (request.needs_new_connection) return Lane::kSingleUse;
   if (request.payload) return Lane::kUpload;
@@ -50,8 +57,8 @@ class RpcClient::Pool {
     if (is_closed_ || call.stop.stop_requested()) return call.callback(make_cancelled_error(), {});
     Sessions& sessions = sessions_[{format_address(address), lane}];
     std::erase_if(sessions, std::mem_fn(&Sessions::value_type::expired));
-    std::shared_ptr<RpcClientSession> session = sessions.empty() ? nullptr : sessions.back().lock();
-    if (!session || session->is_retired()) {
+    std::shared_ptr<RpcClientSession> session = select_session(sessions);
+    if (!session) {
       session = std::make_shared<RpcClientSession>(context_, address);
       session->connect();
       sessions.push_back(session);
@@ -70,8 +77,28 @@ class RpcClient::Pool {
   }
 
  private:
-  // All but the last are retired.
   using Sessions = std::vector<std::weak_ptr<RpcClientSession>>;
+
+  // Returns the session with the fewest pending bytes, or null if the call needs a new one.
+  std::shared_ptr<RpcClientSession> select_session(const Sessions& sessions) const {
+    std::shared_ptr<RpcClientSession> selected;
+    for (const std::weak_ptr<RpcClientSession>& weak_session : sessions) {
+      std::shared_ptr<RpcClientSession> session = weak_session.lock();
+      if (!session || session->is_retired()) continue;
+      if (!selected || session->get_pending_bytes() < selected->get_pending_bytes()) selected = std::move(session);
+    }
+    // A worker has many peers, and its parity units must not overtake each other.
+    const bool is_client = !context_.options.listen_address;
+    return is_client && is_busy(selected) && has_spare_shard() ? nullptr : selected;
+  }
+
+  // One thread serves a connection, so a client with few peers needs several connections to each.
+  bool has_spare_shard() const {
+    std::size_t busy_count = 0;
+    for (const auto& [key, sessions] : sessions_)
+      busy_count += std::ranges::count_if(sessions, is_busy, &Sessions::value_type::lock);
+    return busy_count < context_.loop.get_shard_count();
+  }
 
   ConnectionContext& context_;
   std::atomic<std::uint64_t> last_call_id_ = 0;

@@ -47,7 +47,8 @@ struct RpcResponse {
 
 // Calls RpcMethods of other processes over pooled connections. Each address has up to three, opened on demand: for
 // calls with a request payload, with a response buffer, and with neither, so that small calls never queue behind
-// payloads. Calls are not retried, and may be handled in any order. Thread-safe.
+// payloads. A process without a listener spreads large payloads over further connections, until all of its network
+// threads have one. Calls are not retried, and may be handled in any order. Thread-safe.
 class RpcClient {
  public:
   // `error` is null on success. It is an Error with the handler's code and message, or UnavailableError if the

@@ -29,6 +29,7 @@ std::exception_ptr convert_error(const pb::Error& error) {
 struct RpcClientSession::PendingCall {
   RpcClient::Callback callback;
   RpcResponse response;
+  std::size_t transfer_size = 0;
   std::optional<FailureTimer> timer;
   std::optional<std::stop_callback<std::function<void()>>> stop_callback;
 };
@@ -46,6 +47,8 @@ void RpcClientSession::connect() {
 void RpcClientSession::start_call(OutgoingCall call) {
   PendingCall& pending = *(calls_[call.call_id] = std::make_unique<PendingCall>());
   pending.callback = std::move(call.callback);
+  pending.transfer_size = call.frame.get_size() + call.response_buffer.capacity();
+  pending_bytes_ += pending.transfer_size;
   pending.response.payload = std::move(call.response_buffer);
   connection_->send(std::move(call.frame));
   if (call.connection_timeout.count() > 0 && std::exchange(connection_timeout_, call.connection_timeout).count() == 0) {
@@ -116,6 +119,7 @@ void RpcClientSession::finish_call(std::uint64_t call_id, const std::exception_p
   if (calls_.empty() && is_retired_) connection_->close();
   if (calls_.empty() && !is_retired_) start_idle_timer();
   PendingCall& call = *node.mapped();
+  pending_bytes_ -= call.transfer_size;
   call.callback(error, std::move(call.response));
 }
 

@@ -33,6 +33,8 @@ class RpcClientSession final : public ConnectionHandler, public std::enable_shar
   bool is_retired() const { return is_retired_; }
   void retire() { is_retired_ = true; }
   void start_call(OutgoingCall call);
+  // Returns the sum of the payloads and the response buffers of the pending calls.
+  std::size_t get_pending_bytes() const { return pending_bytes_; }
 
   // Closes the connection, and ends all calls with `error`.
   void close(const std::exception_ptr& error);
@@ -53,6 +55,7 @@ class RpcClientSession final : public ConnectionHandler, public std::enable_shar
   const Address address_;
   std::shared_ptr<Connection> connection_;
   std::map<std::uint64_t, std::unique_ptr<PendingCall>> calls_;
+  std::size_t pending_bytes_ = 0;
   // The call whose payload is being read.
   std::uint64_t receiving_call_id_ = 0;
   Timer idle_timer_;

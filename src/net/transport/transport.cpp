@@ -6,11 +6,13 @@ namespace pipesort::net {
 namespace {
 
 // Enough for 10 Gb/s each way with TLS and without AVX-512.
-constexpr std::size_t kMaxShardCount = 4;
+constexpr std::size_t kBaseShardCount = 4;
+// They share one lock.
+constexpr std::size_t kMaxShardCount = 12;
 
 // With two CPUs, one for the network leaves one for the sort.
 std::size_t choose_shard_count(std::size_t cpu_count) {
-  return cpu_count <= 2 ? 1 : std::min(cpu_count, kMaxShardCount);
+  return cpu_count <= 2 ? 1 : std::clamp(cpu_count / 2, std::min(cpu_count, kBaseShardCount), kMaxShardCount);
 }
 
 }  // namespace

@@ -26,7 +26,8 @@ struct TransportOptions {
   std::filesystem::path uplink_state_file;
   // Limit for name resolution, connection and authentication together.
   std::chrono::milliseconds handshake_timeout{10'000};
-  // The socket I/O, encryption and checksums of large frames use one thread with 1 or 2 CPUs, and otherwise up to 4.
+  // The socket I/O, encryption and checksums of large frames use one thread with 1 or 2 CPUs, and otherwise up to 4,
+  // or up to half of more than 8 CPUs.
   std::size_t cpu_count = get_cpu_count();
   // Connections spread over one more thread when a thread uses this fraction of a CPU.
   double max_shard_load = 0.8;

@@ -26,9 +26,8 @@ void CompressionProbe::add_records(Bytes records) {
   const Bytes frame = records.last(std::min({records.size(), choose_frame_record_count(record_size_) * record_size_,
                                              record_size_ > kMaxProbeBytes ? kMaxProbeBytes : SIZE_MAX}));
   FrameCodec codec;
-  const std::size_t row_size = codec.encode_frame(frame, record_size_, FrameEncoding::kRows).size();
   plain_bytes_ += frame.size();
-  stored_bytes_ += std::min(row_size, codec.encode_frame(frame, record_size_, FrameEncoding::kColumns).size());
+  stored_bytes_ += codec.encode_frame(frame, record_size_, codec.choose_encoding(frame, record_size_)).size();
 }
 
 double CompressionProbe::get_compressed_fraction() const {

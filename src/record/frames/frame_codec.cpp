@@ -9,6 +9,7 @@
 #include <bitset>
 #include <cstring>
 
+#include "record/frames/column_packing.h"
 #include "record/frames/transpose.h"
 #include "util/error.h"
 #include "util/numeric.h"
@@ -20,6 +21,8 @@ namespace {
 constexpr int kCompressionLevel = 1;
 // A frame that would save less than this part of its size stays plain.
 constexpr std::size_t kMinSavingDivisor = 16;
+// An encoding with zstd has to be shorter than packed columns by this part of their size.
+constexpr std::size_t kMinZstdSavingDivisor = 12;
 // Columns need at least this many records, which also are the sample that classifies them.
 constexpr std::size_t kColumnSampleSize = 64;
 
@@ -74,16 +77,33 @@ Bytes FrameCodec::encode_frame(Bytes records, std::size_t record_size, FrameEnco
   encoded_.resize(records.size() - records.size() / kMinSavingDivisor);
   encoded_[0] = static_cast<std::byte>(encoding);
   encoded_size_ = 1;
-  const bool is_shorter =
-      encoding == FrameEncoding::kColumns ? append_columns(records, record_size) : append_compressed(records);
+  const bool is_shorter = encoding == FrameEncoding::kPackedColumns ? append_packed_columns(records, record_size)
+                          : encoding == FrameEncoding::kColumns     ? append_columns(records, record_size)
+                                                                    : append_compressed(records);
   return is_shorter ? Bytes(encoded_).first(encoded_size_) : records;
 }
 
 FrameEncoding FrameCodec::choose_encoding(Bytes records, std::size_t record_size) {
   if (records.size() / record_size < kColumnSampleSize) return FrameEncoding::kRows;
   const std::size_t row_size = encode_frame(records, record_size, FrameEncoding::kRows).size();
-  return encode_frame(records, record_size, FrameEncoding::kColumns).size() < row_size ? FrameEncoding::kColumns
-                                                                                       : FrameEncoding::kRows;
+  const std::size_t column_size = encode_frame(records, record_size, FrameEncoding::kColumns).size();
+  const std::size_t packed_size = encode_frame(records, record_size, FrameEncoding::kPackedColumns).size();
+  if (packed_size - packed_size / kMinZstdSavingDivisor <= std::min(row_size, column_size))
+    return FrameEncoding::kPackedColumns;
+  return column_size < row_size ? FrameEncoding::kColumns : FrameEncoding::kRows;
+}
+
+bool FrameCodec::append_packed_columns(Bytes records, std::size_t record_size) {
+  const std::size_t record_count = records.size() / record_size;
+  const std::size_t column_capacity = get_column_capacity(record_count);
+  std::byte* const columns = reserve_bytes(columns_, record_size * column_capacity).data();
+  transpose_bytes(records.data(), record_size, columns, column_capacity, record_count, record_size);
+  encoded_[encoded_size_++] = static_cast<std::byte>(record_count);
+  const std::size_t max_size = encoded_.size();
+  reserve_bytes(encoded_, max_size + column_capacity);
+  for (std::size_t index = 0; index < record_size && encoded_size_ <= max_size; ++index)
+    encoded_size_ += pack_column(columns + index * column_capacity, record_count, &encoded_[encoded_size_]);
+  return encoded_size_ <= max_size;
 }
 
 bool FrameCodec::append_columns(Bytes records, std::size_t record_size) {
@@ -135,6 +155,10 @@ Bytes FrameCodec::decode_frame(Bytes stored, std::size_t record_size, std::size_
     decompress(stored.subspan(1), records);
     return records;
   }
+  if (encoding == FrameEncoding::kPackedColumns) {
+    decode_packed_columns(stored.subspan(1), record_size, records);
+    return records;
+  }
   if (encoding != FrameEncoding::kColumns || stored.size() <= class_size) {
     throw CorruptionError("a frame of stored_size={} has encoding={}", stored.size(), static_cast<int>(encoding));
   }
@@ -153,6 +177,20 @@ Bytes FrameCodec::decode_frame(Bytes stored, std::size_t record_size, std::size_
   }
   transpose_bytes(columns.data(), record_count, records.data(), record_size, record_size, record_count);
   return records;
+}
+
+void FrameCodec::decode_packed_columns(Bytes packed, std::size_t record_size, MutableBytes records) {
+  const std::size_t record_count = records.size() / record_size;
+  // The padding of shorter columns would take a multiple of the frame's memory.
+  if (record_count < kColumnSampleSize || packed.empty() || packed[0] != static_cast<std::byte>(record_count))
+    throw CorruptionError("a frame of packed columns does not have record_count={}", record_count);
+  packed = packed.subspan(1);
+  const std::size_t column_capacity = get_column_capacity(record_count);
+  std::byte* const columns = reserve_bytes(columns_, record_size * column_capacity).data();
+  for (std::size_t index = 0; index < record_size; ++index)
+    unpack_column(packed, record_count, columns + index * column_capacity);
+  if (!packed.empty()) throw CorruptionError("a frame has size={} bytes after its packed columns", packed.size());
+  transpose_bytes(columns, column_capacity, records.data(), record_size, record_size, record_count);
 }
 
 // This function of zstd decodes concatenated frames, and allocates no window, whatever their headers say.

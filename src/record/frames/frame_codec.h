@@ -22,9 +22,11 @@ enum class FrameEncoding : std::uint8_t {
   kRows = 1,
   // The records transposed, with columns of similar alphabets together. It suits numbers and codes at fixed offsets.
   kColumns = 2,
+  // The records transposed, and each column packed without zstd. It is several times as fast as the others.
+  kPackedColumns = 3,
 };
 
-// FrameCodec::choose_encoding() costs as much as two or three frames, so its result serves for this many.
+// FrameCodec::choose_encoding() tries all encodings, so its result serves for this many frames.
 inline constexpr std::size_t kFramesPerEncodingChoice = 64;
 
 // Encodes and decodes frames, in memory that is proportional to their records. Not thread-safe.
@@ -38,7 +40,7 @@ class FrameCodec {
   // itself. It depends only on the arguments and the version of zstd.
   Bytes encode_frame(Bytes records, std::size_t record_size, FrameEncoding encoding);
 
-  // Returns the encoding that gives the shorter form.
+  // Returns the encoding that gives the shortest form, or kPackedColumns if its form is nearly as short.
   FrameEncoding choose_encoding(Bytes records, std::size_t record_size);
 
   // Returns the `record_count` records of a frame, which are valid until the next decoding, and as long as `stored`.
@@ -46,9 +48,11 @@ class FrameCodec {
   Bytes decode_frame(Bytes stored, std::size_t record_size, std::size_t record_count);
 
  private:
-  // Both append to encoded_, and return false if it has no room.
+  // These append to encoded_, and return false if it has no room.
+  bool append_packed_columns(Bytes records, std::size_t record_size);
   bool append_columns(Bytes records, std::size_t record_size);
   bool append_compressed(Bytes bytes);
+  void decode_packed_columns(Bytes packed, std::size_t record_size, MutableBytes records);
   void decompress(Bytes compressed, MutableBytes output);
 
   const std::shared_ptr<ZSTD_CCtx_s> compressor_;

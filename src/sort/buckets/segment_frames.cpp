@@ -104,9 +104,10 @@ Bytes SegmentPacker::encode_frame(Bytes records, double disk_bytes_per_second) {
   if (is_representative ? !policy_.should_compress_block() : policy_.get_expected_ratio() == 1) return records;
   record::FrameCodec& codec = record::FrameCodec::get_thread_instance();
   if (!is_representative) return codec.encode_frame(records, tagged_size_, encoding_);
-  const Stopwatch stopwatch;
   if (encoded_count_++ % record::kFramesPerEncodingChoice == 0 || policy_.get_expected_ratio() == 1)
     encoding_ = codec.choose_encoding(records, tagged_size_);
+  // Without the choice, which would make each probe seem many times as costly as the frames that it stands for.
+  const Stopwatch stopwatch;
   const Bytes stored = codec.encode_frame(records, tagged_size_, encoding_);
   policy_.record_block(records.size(), stored.size(), stopwatch.get_seconds(), disk_bytes_per_second);
   // A probe that has saved little would make all later frames move.

@@ -47,7 +47,7 @@ class SegmentPacker {
   const std::size_t tagged_size_;
   const std::size_t page_bytes_;
   CompressionPolicy policy_;
-  record::FrameEncoding encoding_ = record::FrameEncoding::kColumns;
+  record::FrameEncoding encoding_ = record::FrameEncoding::kPackedColumns;
   std::size_t encoded_count_ = 0;
   std::vector<std::byte> joined_records_;
 };

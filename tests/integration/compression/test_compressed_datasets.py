@@ -1,5 +1,7 @@
 """Every command gives the same records for a compressed dataset as for a plain one."""
 
+import io
+import math
 import random
 import struct
 import subprocess
@@ -118,9 +120,35 @@ def test_program_that_knows_only_plain_files_fails(cluster, records):
     assert refusal.status == 400 and "format_version=4" in refusal.text
 
 
+def read_bits(stream, size):
+    return numpy.unpackbits(numpy.frombuffer(stream.read(size), numpy.uint8), bitorder="little").astype(int)
+
+
+def read_packed_column(stream, vector_count):
+    first_byte, parameter = stream.read(2)
+    method, bit_count = divmod(first_byte, 32)
+    if method == 2:
+        change_bits = read_bits(stream, 2 * vector_count)
+        run_values = numpy.array([parameter, *stream.read(change_bits.sum())])
+        return run_values[numpy.cumsum([0, *change_bits[:-1]])]
+    entries = numpy.array(list(stream.read(parameter))) if method == 1 else parameter + numpy.arange(256)
+    word_count, remaining_bit_count = divmod(vector_count * bit_count, 16)
+    words = read_bits(stream, 16 * word_count).reshape(word_count, 8, 16)
+    lanes = numpy.hstack([*words, read_bits(stream, remaining_bit_count).reshape(8, remaining_bit_count)])
+    codes = (lanes.reshape(8, vector_count, bit_count) << numpy.arange(bit_count)).sum(axis=2).T.ravel()
+    second_digits, first_digits = divmod(codes, math.isqrt(2**bit_count))
+    return entries[numpy.column_stack([first_digits, second_digits]).ravel()]
+
+
 def decode_frame(stored, record_count, record_size=100):
     if len(stored) == record_count * record_size:
         return stored
+    if stored[0] == 3:
+        assert stored[1] == record_count % 256
+        stream = io.BytesIO(stored[2:])
+        columns = [read_packed_column(stream, (record_count + 15) // 16) for _ in range(record_size)]
+        assert stream.read() == b""
+        return numpy.array(columns, numpy.uint8).T[:record_count].tobytes()
     class_size = 0 if stored[0] == 1 else (record_size + 3) // 4
     content = subprocess.run(["zstd", "-d"], input=stored[1:][class_size:], capture_output=True, check=True).stdout
     if stored[0] == 1:
@@ -131,8 +159,18 @@ def decode_frame(stored, record_count, record_size=100):
     return columns.T.tobytes()
 
 
-def test_files_have_the_documented_format(cluster, records):
-    expected = records[:300_000] + make_records(2000) + records[:100] * 3000
+def make_skewed_records(record_count):
+    """Most bytes are skewed, so that a Huffman code is shorter than packing, and every tenth is random."""
+    generator = numpy.random.default_rng(1)
+    values = generator.geometric(0.5, size=(record_count, 100)).astype(numpy.uint8)
+    values[:, ::10] = generator.integers(256, size=(record_count, 10))
+    return values.tobytes()
+
+
+@pytest.mark.parametrize("encoding", [1, 2, 3])
+def test_files_have_the_documented_format(cluster, records, encoding):
+    first_records = {1: make_records(30) * 100, 2: make_skewed_records(3000), 3: records[:300_000]}[encoding]
+    expected = first_records + make_records(2000) + records[:100] * 3000 + records[:30_000]
     cluster.put_bytes("input", expected, "--compress")
     decoded = b""
     for file, paths in list_compressed_files(cluster, "input"):
@@ -142,6 +180,7 @@ def test_files_have_the_documented_format(cluster, records):
         entries = stored[:-4][-index_size:]
         assert struct.pack("<I", zlib.crc32(entries)) == stored[-4:]
         offsets = struct.unpack(f"<{len(starts) + 1}Q", entries)
+        assert decoded or stored[0] == encoding
         for start, offset, end in zip(starts, offsets, offsets[1:]):
             decoded += decode_frame(stored[offset:end], min(starts.step, starts.stop - start))
     assert_same_records(decoded, expected)

@@ -13,7 +13,7 @@ def predict(*options):
 def test_plan_counts_the_cores_for_compressed_datasets():
     plain, compressed = predict(), predict("--compress", "--compression-ratio", 2.6)
     assert compressed["seconds"] < plain["seconds"] / 2.1
-    assert plain["needed_core_count"] < compressed["needed_core_count"]
+    assert plain["needed_core_count"] < compressed["needed_core_count"] <= 8
     assert "spare_bytes_per_node" not in plain
 
 

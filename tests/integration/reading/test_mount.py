@@ -80,6 +80,22 @@ def test_reads_at_any_offset(cluster, mount, record_size):
             assert mapping[:] == expected
 
 
+@pytest.mark.parametrize("options", [[], ["--compress"]])
+def test_parallel_readers_get_their_parts_of_one_partition(cluster, mount, options):
+    cluster.run("generate", "input", "--records", 1_500_000, "--distribution", "transactions", *options)
+    cluster.run("sort", "input", "output")
+    expected = cluster.get_bytes("output", "--partition", 0)
+    part_size = len(expected) // 6 + 1
+
+    def read_part(offset):
+        with open(mount / "output" / "part-0000000.dat", "rb", buffering=0) as file:
+            starts = range(offset, offset + part_size, 300_001)
+            return b"".join(os.pread(file.fileno(), min(starts.step, starts.stop - start), start) for start in starts)
+
+    with ThreadPoolExecutor(6) as executor:
+        assert b"".join(executor.map(read_part, range(0, len(expected), part_size))) == expected
+
+
 def test_each_partition_is_local_to_one_worker(cluster, mount, tmp_path):
     cluster.put_bytes("input", RECORDS[:3_000_000])
     cluster.run("sort", "input", "output", "--replicas", 2, "--group-prefix", 1)

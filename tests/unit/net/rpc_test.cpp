@@ -88,7 +88,7 @@ TEST_P(RpcTest, CarriesBodyAndPayloadBothWays) {
 }
 
 TEST_P(RpcTest, ConnectionsWithLargePayloadsSpreadOverTheThreads) {
-  for (const auto& [cpu_count, expected_thread_count] : {std::pair(2U, 1U), {3U, 3U}, {32U, 4U}}) {
+  for (const auto& [cpu_count, expected_thread_count] : {std::pair(2U, 1U), {3U, 3U}, {8U, 4U}, {16U, 8U}}) {
     const std::unique_ptr<Transport> sharded_server =
         create_transport({.force_tls = GetParam(), .cpu_count = cpu_count});
     std::set<std::thread::id> thread_ids;
@@ -157,6 +157,28 @@ TEST_P(RpcTest, UnansweredAndUnknownCallsFail) {
   deferred_calls.pop({});
   EXPECT_THAT([&] { response.get(); }, ThrowsMessage<UnavailableError>(HasSubstr("without a response")));
   EXPECT_THAT([&] { client.call(make_request(99, kMiB)); }, ThrowsMessage<UnavailableError>(HasSubstr("method_id=99")));
+}
+
+TEST_P(RpcTest, ProcessWithoutListenerOpensAConnectionForEachThreadOnceItsPayloadsAreLarge) {
+  const auto count_connections = [&](Transport& transport, std::size_t response_bytes) {
+    RpcClient caller(transport);
+    for (int index = 0; index < 5; ++index) {
+      RpcRequest request = make_request(kDeferredMethodId);
+      request.response_buffer = arena->allocate(response_bytes);
+      caller.start_call(std::move(request), [](const std::exception_ptr&, const RpcResponse&) {});
+    }
+    std::vector<std::shared_ptr<RpcCall>> calls(5);
+    for (std::shared_ptr<RpcCall>& call : calls) call = deferred_calls.pop({}).value();
+    std::size_t count = 0;
+    transport.get_core().loop.run_and_wait([&] { count = transport.get_core().context.connections.size(); });
+    return count;
+  };
+  Transport large_client({.credentials = credentials, .cpu_count = 3});
+  EXPECT_EQ(count_connections(large_client, kMiB), 1);
+  EXPECT_EQ(count_connections(large_client, 8 * kMiB), 3);
+  Transport small_client({.credentials = credentials, .cpu_count = 2});
+  EXPECT_EQ(count_connections(small_client, 8 * kMiB), 1);
+  EXPECT_EQ(count_connections(*create_transport({.cpu_count = 3}), 8 * kMiB), 1);
 }
 
 TEST_P(RpcTest, SmallCallPassesBlockedPayload) {

@@ -127,7 +127,10 @@ TEST(CostModelTest, CompressionAtHighDiskRatesNeedsSeveralThreads) {
   Cluster cluster("ledger", 400);
   cluster.shape.exchange_route = pb::ExchangeRoute::direct;
   EXPECT_LT(cluster.predict_t2_ratio({.compression_ratio = 2}), cluster.predict_t2_ratio() - 0.15);
-  for (pb::NodeHardware& node : cluster.nodes) node.set_thread_count(1);
+  for (pb::NodeHardware& node : cluster.nodes) {
+    node.set_thread_count(1);
+    node.mutable_disks()->MergeFrom(pb::NodeHardware(node).disks());
+  }
   EXPECT_EQ(cluster.predict({.compression_ratio = 2}).seconds(), cluster.predict().seconds());
 }
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <bit>
 #include <random>
 
 #include "record/frames/frame_codec.h"
@@ -11,7 +12,8 @@
 namespace pipesort::record {
 namespace {
 
-constexpr FrameEncoding kFrameEncodings[] = {FrameEncoding::kRows, FrameEncoding::kColumns};
+constexpr FrameEncoding kFrameEncodings[] = {FrameEncoding::kRows, FrameEncoding::kColumns,
+                                             FrameEncoding::kPackedColumns};
 
 std::vector<std::byte> encode_copy(Bytes records, std::size_t record_size, FrameEncoding encoding) {
   const Bytes stored = FrameCodec::get_thread_instance().encode_frame(records, record_size, encoding);
@@ -41,15 +43,20 @@ TEST(FrameCodecTest, IncompressibleFrameIsItsRecords) {
   for (const FrameEncoding encoding : kFrameEncodings) EXPECT_EQ(encode_copy(records, 100, encoding), records);
 }
 
-TEST(FrameCodecTest, ColumnsSuitCodesAndRowsSuitRepeatedValues) {
+TEST(FrameCodecTest, PackingSuitsCodesColumnsSuitSkewedValuesAndRowsSuitRepeatedValues) {
   FrameCodec codec;
   std::vector<std::byte> records(512 * 100);
   RecordGenerator({"transactions", 100, 10'000'000}).generate(0, records);
+  EXPECT_EQ(codec.choose_encoding(records, 100), FrameEncoding::kPackedColumns);
+  for (const FrameEncoding encoding : {FrameEncoding::kColumns, FrameEncoding::kPackedColumns})
+    EXPECT_LT(encode_copy(records, 100, encoding).size(), records.size() * 42 / 100);
+
+  std::mt19937_64 random(1);
+  for (std::size_t offset = 0; offset < records.size(); ++offset)
+    records[offset] = static_cast<std::byte>(offset % 10 == 0 ? random() : std::countr_zero(random()));
   EXPECT_EQ(codec.choose_encoding(records, 100), FrameEncoding::kColumns);
-  EXPECT_LT(encode_copy(records, 100, FrameEncoding::kColumns).size(), records.size() * 42 / 100);
 
   const std::vector<std::byte> values = generate_records({"uniform", 100, 30});
-  std::mt19937_64 random(1);
   for (std::size_t offset = 0; offset < records.size(); offset += 100)
     std::copy_n(&values[random() % 30 * 100], 100, &records[offset]);
   EXPECT_EQ(codec.choose_encoding(records, 100), FrameEncoding::kRows);
@@ -65,7 +72,7 @@ TEST(FrameCodecTest, TruncatedFrameOrAnotherRecordCountIsAnError) {
     }
     for (const std::size_t record_count : {511, 513})
       EXPECT_THROW(codec.decode_frame(stored, 100, record_count), CorruptionError);
-    stored[0] = std::byte{3};
+    stored[0] = std::byte{4};
     EXPECT_THROW(codec.decode_frame(stored, 100, 512), CorruptionError);
   }
 }
