@@ -113,7 +113,8 @@ std::unique_ptr<storage::PartitionReader> DatasetGroup::create_reader(
                                                   .record_count = record_count,
                                                   .memory_bytes = memory_bytes,
                                                   .parity = sources.parity,
-                                                  .frame_indexes = &frame_indexes_};
+                                                  .frame_indexes = &frame_indexes_,
+                                                  .decoding_threads = &get_decoding_threads()};
   return std::make_unique<storage::PartitionReader>(context_, options, partition, sources.addresses, stop);
 }
 

@@ -1,6 +1,7 @@
 #include "client/dataset_reading.h"
 
 #include "client/api_client.h"
+#include "util/cpu_count.h"
 #include "util/logging.h"
 #include "util/numeric.h"
 
@@ -10,6 +11,13 @@ namespace {
 constexpr double kRenewalsPerTtl = 4;
 
 }  // namespace
+
+storage::CompressionThreads& get_decoding_threads() {
+  // They decode faster than one thread can write the records.
+  constexpr std::size_t kMaxThreadCount = 6;
+  static storage::CompressionThreads threads(std::min(get_cpu_count(), kMaxThreadCount));
+  return threads;
+}
 
 Lease::Lease(ApiClient& api, const std::string& name, const std::stop_token& stop)
     : api_(api), stop_(stop), lease_(std::make_shared<pb::ReadLease>(api.acquire_lease(name, stop))) {}

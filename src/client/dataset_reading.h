@@ -10,6 +10,7 @@
 #include "proto/access.pb.h"
 #include "proto/api.pb.h"
 #include "record/tally.h"
+#include "storage/compression_threads.h"
 #include "storage/files/storage_context.h"
 #include "util/clock.h"
 #include "util/concurrency/mutex.h"
@@ -21,6 +22,9 @@ class ApiClient;
 
 // Three of the largest stripes for each of four disks, since stripes do not follow the disks in turn.
 inline constexpr std::size_t kMaxReaderMemoryBytes = 384 * kMiB;
+
+// Returns the threads that help all readers of the process to decode compressed files.
+storage::CompressionThreads& get_decoding_threads();
 
 // Pins one generation of a dataset while it exists and is renewed. Thread-safe.
 class Lease {

@@ -65,12 +65,13 @@ std::unique_ptr<storage::PartitionReader> PinnedDataset::create_reader(int parti
                                                                        std::size_t memory_bytes,
                                                                        const std::stop_token& stop) const {
   const std::shared_ptr<const Sources> sources = get_sources();
-  const storage::PartitionReader::Options options{manifest_->header().dataset_id(),
-                                                  manifest_->header().record_size(),
-                                                  first_record,
-                                                  record_count,
-                                                  memory_bytes,
-                                                  sources->parity};
+  const storage::PartitionReader::Options options{.dataset_id = manifest_->header().dataset_id(),
+                                                  .record_size = manifest_->header().record_size(),
+                                                  .first_record = first_record,
+                                                  .record_count = record_count,
+                                                  .memory_bytes = memory_bytes,
+                                                  .parity = sources->parity,
+                                                  .decoding_threads = &get_decoding_threads()};
   return std::make_unique<storage::PartitionReader>(context_, options, sources->manifest->partitions(partition_index),
                                                     sources->addresses, stop);
 }

@@ -6,24 +6,10 @@
 
 #include "proto/dataset.pb.h"
 #include "record/frames/frame_codec.h"
-#include "util/concurrency/thread_pool.h"
+#include "storage/compression_threads.h"
 #include "util/crc32.h"
 
 namespace pipesort::storage {
-
-// Helps the FileCompressors of one producer. Thread-safe.
-class CompressionThreads {
- public:
-  // `thread_count` includes the calling thread.
-  explicit CompressionThreads(std::size_t thread_count);
-
-  // Calls `function` for each index below `count`, and waits. Rethrows an exception of one of the calls.
-  void run_all(std::size_t count, const std::function<void(std::size_t index)>& function);
-
- private:
-  const std::size_t helper_count_;
-  ThreadPool helpers_;
-};
 
 // Turns the records of one file into its stored bytes, which depend only on the records and the version of zstd. It
 // decodes each frame once, and checks that the returned bytes are the ones that it has decoded. Not thread-safe.

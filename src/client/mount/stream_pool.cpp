@@ -6,6 +6,7 @@
 #include "storage/files/buffers.h"
 #include "storage/files/manifest_layout.h"
 #include "util/concurrency/wait.h"
+#include "util/copy_bytes.h"
 
 namespace pipesort::client {
 namespace {
@@ -53,7 +54,7 @@ class StreamPool::Stream {
     Buffer copy = storage::allocate_heap_buffer(size);
     for (std::size_t copied_size = 0; copied_size < size;) {
       const Bytes bytes = seek_bytes(dataset, offset + copied_size, size - copied_size, stop);
-      std::ranges::copy(bytes, copy.data() + copied_size);
+      copy_bytes(bytes, copy.data() + copied_size);
       copied_size += bytes.size();
     }
     return copy;

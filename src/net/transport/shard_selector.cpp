@@ -36,7 +36,7 @@ void ShardSelector::update_used_count(double elapsed_seconds) {
     highest_load = std::max(highest_load, load);
   }
   if (highest_load >= max_load_) {
-    used_count_ = std::min(used_count_ + 1, cpu_seconds_.size());
+    used_count_ = std::min(used_count_ + (used_count_ + 1) / 2, cpu_seconds_.size());
   } else if (total_load < kHysteresisFactor * max_load_ * static_cast<double>(used_count_ - 1)) {
     --used_count_;
   }

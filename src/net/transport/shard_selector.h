@@ -16,7 +16,7 @@ class ShardSelector {
   // Returns the CPU time that the shard's thread has used.
   using GetCpuSeconds = std::function<double(std::size_t shard_index)>;
 
-  // One more shard is used when one uses `max_load` of a CPU. With zero, all are always used.
+  // Half as many shards again are used when one uses `max_load` of a CPU. With zero, all are always used.
   ShardSelector(std::size_t shard_count, double max_load, GetCpuSeconds get_cpu_seconds);
 
   // Returns the service's next number in rotation.

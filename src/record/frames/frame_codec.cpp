@@ -11,6 +11,7 @@
 
 #include "record/frames/column_packing.h"
 #include "record/frames/transpose.h"
+#include "util/copy_bytes.h"
 #include "util/error.h"
 #include "util/numeric.h"
 
@@ -148,17 +149,22 @@ bool FrameCodec::append_compressed(Bytes bytes) {
 Bytes FrameCodec::decode_frame(Bytes stored, std::size_t record_size, std::size_t record_count) {
   const std::size_t size = record_count * record_size;
   if (stored.size() == size) return stored;
+  const MutableBytes records = reserve_bytes(decoded_, size);
+  decode_into(stored, record_size, records);
+  return records;
+}
+
+void FrameCodec::decode_into(Bytes stored, std::size_t record_size, MutableBytes records) {
+  const std::size_t size = records.size();
+  const std::size_t record_count = size / record_size;
+  if (stored.size() == size) {
+    copy_bytes(stored, records.data());
+    return;
+  }
   const std::size_t class_size = divide_rounding_up(record_size, kClassesPerByte);
   const auto encoding = static_cast<FrameEncoding>(stored.empty() ? std::byte{0} : stored[0]);
-  const MutableBytes records = reserve_bytes(decoded_, size);
-  if (encoding == FrameEncoding::kRows) {
-    decompress(stored.subspan(1), records);
-    return records;
-  }
-  if (encoding == FrameEncoding::kPackedColumns) {
-    decode_packed_columns(stored.subspan(1), record_size, records);
-    return records;
-  }
+  if (encoding == FrameEncoding::kRows) return decompress(stored.subspan(1), records);
+  if (encoding == FrameEncoding::kPackedColumns) return decode_packed_columns(stored.subspan(1), record_size, records);
   if (encoding != FrameEncoding::kColumns || stored.size() <= class_size) {
     throw CorruptionError("a frame of stored_size={} has encoding={}", stored.size(), static_cast<int>(encoding));
   }
@@ -176,7 +182,6 @@ Bytes FrameCodec::decode_frame(Bytes stored, std::size_t record_size, std::size_
     }
   }
   transpose_bytes(columns.data(), record_count, records.data(), record_size, record_size, record_count);
-  return records;
 }
 
 void FrameCodec::decode_packed_columns(Bytes packed, std::size_t record_size, MutableBytes records) {

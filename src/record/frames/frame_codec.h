@@ -46,6 +46,8 @@ class FrameCodec {
   // Returns the `record_count` records of a frame, which are valid until the next decoding, and as long as `stored`.
   // Throws CorruptionError.
   Bytes decode_frame(Bytes stored, std::size_t record_size, std::size_t record_count);
+  // The same into `records`, which must not overlap `stored`.
+  void decode_into(Bytes stored, std::size_t record_size, MutableBytes records);
 
  private:
   // These append to encoded_, and return false if it has no room.

@@ -8,6 +8,16 @@
 
 namespace pipesort::record {
 
+// A frame whose stored bytes are contiguous, and the memory for its selected records.
+struct WholeFrame {
+  FrameSelection selection;
+  Bytes stored;
+  MutableBytes output;
+
+  // Fills `output`, on any thread. Throws CorruptionError.
+  void decode(std::size_t record_size) const;
+};
+
 // Turns the stored bytes of frames, in pieces of any size, into their selected records. Not thread-safe.
 class FrameDecoder {
  public:
@@ -24,6 +34,10 @@ class FrameDecoder {
   // needs more bytes. They are valid until `stored` changes or this thread decodes another frame. Throws
   // CorruptionError.
   Bytes decode_next(Bytes& stored);
+
+  // Instead of decode_next(): removes as many whole frames from the start of `stored` as `output` has room for, and
+  // assigns consecutive parts of it to them. It returns none while a frame spans pieces.
+  std::vector<WholeFrame> take_whole_frames(Bytes& stored, MutableBytes output);
 
  private:
   const std::size_t record_size_;

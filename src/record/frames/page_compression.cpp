@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "record/packed_ordinals.h"
+#include "util/copy_bytes.h"
 #include "util/error.h"
 
 namespace pipesort::record {
@@ -89,7 +90,7 @@ bool CompressedPageBuilder::can_carry_frame(const PageFormat& format, std::size_
 bool CompressedPageBuilder::try_add_frame(Bytes frame, std::size_t record_count) {
   if (!can_carry_frame(format_, page_.capacity() - plain_size_, frame, record_count)) return false;
   const FrameFooter footer{static_cast<std::uint32_t>(record_count), static_cast<std::uint32_t>(frame.size())};
-  std::memcpy(std::ranges::copy(frame, page_.data() + page_.size()).out, &footer, sizeof footer);
+  std::memcpy(copy_bytes(frame, page_.data() + page_.size()), &footer, sizeof footer);
   page_.resize(page_.size() + frame.size() + sizeof footer);
   plain_size_ += record_count * format_.record_size;
   return true;
@@ -138,7 +139,7 @@ void decompress_page(const PageFormat& format, Buffer& page) {
     const Bytes records =
         FrameCodec::get_thread_instance().decode_frame(frame, format.record_size, footer.record_count);
     plain_size -= records.size();
-    std::ranges::copy(records, page.data() + plain_size);
+    copy_bytes(records, page.data() + plain_size);
   }
 }
 

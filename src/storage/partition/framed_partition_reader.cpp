@@ -3,13 +3,19 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/compression_threads.h"
+#include "util/copy_bytes.h"
+
 namespace pipesort::storage {
 namespace {
 
 // The caller may hold one while the next is filled.
 constexpr std::size_t kOutputBufferCount = 2;
 constexpr std::size_t kMemoryBytesPerOutputByte = 8;
-constexpr std::size_t kMaxOutputBytes = kMiB;
+// One thread's records stay in its cache, whereas several threads have to be worth waking.
+constexpr std::size_t kMaxOutputBytes = 512 * kKiB;
+constexpr std::size_t kMaxParallelOutputBytes = 8 * kMiB;
+constexpr std::size_t kMinParallelFrameCount = 8;
 
 }  // namespace
 
@@ -18,7 +24,9 @@ FramedPartitionReader::FramedPartitionReader(const StorageContext& context, Part
                                              const WorkerAddresses& addresses, const std::stop_token& stop,
                                              std::uint64_t window_bytes)
     : window_record_count_(divide_rounding_up(window_bytes, options.record_size)),
+      record_size_(options.record_size),
       cache_(options.frame_indexes),
+      threads_(options.decoding_threads),
       unread_extents_(extents.begin(), extents.end()),
       decoder_(options.record_size) {
   ExtentReader::Plan plan;
@@ -35,9 +43,10 @@ FramedPartitionReader::FramedPartitionReader(const StorageContext& context, Part
     plan.further_bytes += extent.record_count * shape.record_size + 2 * frame_size +
                           record::locate_index_slice(shape, extent.first_record, extent.record_count).size;
   }
+  const std::size_t max_output_bytes = threads_ != nullptr ? kMaxParallelOutputBytes : kMaxOutputBytes;
   const std::size_t output_bytes =
       std::min(record_bytes,
-               std::max(max_frame_size, std::min(options.memory_bytes / kMemoryBytesPerOutputByte, kMaxOutputBytes)));
+               std::max(max_frame_size, std::min(options.memory_bytes / kMemoryBytesPerOutputByte, max_output_bytes)));
   output_pool_ = std::make_shared<BufferPool>(context.arena, output_bytes, kOutputBufferCount, stop);
   // Small pieces would cost each frame several requests.
   options.memory_bytes =
@@ -114,6 +123,17 @@ void FramedPartitionReader::fill_input(const std::stop_token& stop) {
   input_ = input_buffer_.get_bytes();
 }
 
+std::size_t FramedPartitionReader::decode_input(MutableBytes output) {
+  const std::vector<record::WholeFrame> frames = decoder_.take_whole_frames(input_, output);
+  if (frames.empty()) return copy_bytes(decoder_.decode_next(input_), output.data()) - output.data();
+  if (threads_ != nullptr && frames.size() >= kMinParallelFrameCount) {
+    threads_->run_all(frames.size(), [&](std::size_t index) { frames[index].decode(record_size_); });
+  } else {
+    for (const record::WholeFrame& frame : frames) frame.decode(record_size_);
+  }
+  return frames.back().output.data() + frames.back().output.size() - output.data();
+}
+
 Buffer FramedPartitionReader::read_next(const std::stop_token& stop) {
   if (window_.empty() && decoder_.get_next_size() == 0) return {};
   Buffer output = output_pool_->acquire(stop);
@@ -127,10 +147,8 @@ Buffer FramedPartitionReader::read_next(const std::stop_token& stop) {
     if (decoder_.get_next_size() == 0 || size + decoder_.get_next_size() > output.capacity()) break;
     fill_input(stop);
     const std::size_t input_size = input_.size();
-    const Bytes records = decoder_.decode_next(input_);
+    size += decode_input(output.get_bytes().subspan(size));
     preceding_bytes_ = subtract_saturating(preceding_bytes_, input_size - input_.size());
-    std::ranges::copy(records, output.data() + size);
-    size += records.size();
   }
   output.resize(size);
   return output;

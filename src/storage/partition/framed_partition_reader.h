@@ -35,9 +35,13 @@ class FramedPartitionReader {
   std::vector<StoredExtent> start_window();
   // Makes input_ nonempty.
   void fill_input(const std::stop_token& stop);
+  // Consumes some of input_, and returns the size of the records that it has written to `output`, which may be zero.
+  std::size_t decode_input(MutableBytes output);
 
   const std::uint64_t window_record_count_;
+  const std::size_t record_size_;
   FrameIndexCache* const cache_;
+  CompressionThreads* const threads_;
   // By file index, for the files that are read.
   std::map<std::uint32_t, std::uint64_t> file_ids_;
   std::map<std::uint32_t, record::FramedFileShape> shapes_;

@@ -9,6 +9,7 @@
 
 namespace pipesort::storage {
 
+class CompressionThreads;
 class ExtentReader;
 class FramedPartitionReader;
 class FrameIndexCache;
@@ -34,6 +35,8 @@ class PartitionReader {
     bool can_fail_over_to_parity = true;
     // May be null. It must outlive the reader.
     FrameIndexCache* frame_indexes = nullptr;
+    // If null, the caller of read_next() decodes all frames. It must outlive the reader.
+    CompressionThreads* decoding_threads = nullptr;
   };
 
   // Replicas on workers that are neither local nor in `addresses` are skipped, so an empty map means local reads only.

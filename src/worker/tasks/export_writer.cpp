@@ -17,11 +17,18 @@ constexpr std::size_t kWriteBufferCount = 16;
 // A striped section is divided among the directories only into pieces of at least this size.
 constexpr std::uint64_t kMinPieceBytes = 4 * kMiB;
 
-// Is used by the thread of its disk only.
+// Bytes per second that one stream reads, checks and writes, with slack for slow processors. File systems serialize
+// the writes to one file, so each further stream needs a file of its own, which has at least kMinStreamPieceBytes.
+constexpr double kExportStreamRate = 400e6;
+constexpr std::uint64_t kMinStreamPieceBytes = 128 * kMiB;
+
+// One stream of writes to a directory. Is used by the thread of its queue only.
 struct Destination {
   std::filesystem::path directory;
   std::uint32_t disk_index = 0;
   std::shared_ptr<io::CallQueue> calls;
+  // The directories of one disk share their queues.
+  std::uint32_t queue_index = 0;
   // Empty until a write fails.
   std::string failure;
 };
@@ -30,18 +37,29 @@ struct Piece : ExportPiece {
   Destination* destination = nullptr;
 };
 
-std::vector<Piece> cut_pieces(const pb::DatasetTaskSpec& spec, std::size_t destination_count) {
+// A hard disk gets one stream, because further ones would cost seeks.
+std::size_t count_disk_streams(const pb::NodeHardware& hardware, std::uint32_t disk_index,
+                               std::size_t directory_count) {
+  if (disk_index >= static_cast<std::uint32_t>(hardware.disks_size())) return 1;
+  const pb::DiskRates& disk = hardware.disks(static_cast<int>(disk_index));
+  const auto count = static_cast<std::size_t>(disk.write_bytes_per_second() / kExportStreamRate);
+  return disk.is_hard_disk() ? 1 : std::max<std::size_t>(std::min(count, hardware.thread_count() / directory_count), 1);
+}
+
+std::vector<Piece> cut_pieces(const pb::DatasetTaskSpec& spec, std::size_t directory_count, std::size_t stream_count) {
   std::vector<Piece> pieces;
   for (const pb::Section& section : spec.export_().sections()) {
-    const std::uint64_t max_piece_count = section.content().files_size() > 1 ? destination_count : 1;
+    const std::uint64_t size = section.record_count() * spec.record_size();
+    const std::uint64_t max_piece_count = section.content().files_size() > 1 ? directory_count : 1;
     const std::uint64_t piece_count =
-        std::clamp<std::uint64_t>(section.record_count() * spec.record_size() / kMinPieceBytes, 1, max_piece_count);
+        std::max(std::clamp<std::uint64_t>(size / kMinPieceBytes, 1, max_piece_count),
+                 stream_count > directory_count ? std::min(size / kMinStreamPieceBytes, stream_count) : 1);
     for (const ExportPiece& piece : cut_section(section, piece_count)) pieces.push_back({piece});
   }
   return pieces;
 }
 
-// Gives each piece to the destination whose disk has the fewest bytes to read and write.
+// Gives each piece to the destination whose disk, and then whose queue, has the fewest bytes to read and write.
 DiskQueues<Piece*> assign_pieces(const pb::ExportTask& task, std::vector<Piece>& pieces,
                                  std::vector<Destination>& destinations) {
   std::map<std::uint32_t, std::uint64_t> record_counts;
@@ -51,11 +69,14 @@ DiskQueues<Piece*> assign_pieces(const pb::ExportTask& task, std::vector<Piece>&
     }
   }
   DiskQueues<Piece*> queues;
+  std::map<std::uint32_t, std::uint64_t> queued_counts;
   for (Piece& piece : pieces) {
-    piece.destination = &*std::ranges::min_element(
-        destinations, {}, [&](const Destination& candidate) { return record_counts[candidate.disk_index]; });
+    piece.destination = &*std::ranges::min_element(destinations, {}, [&](const Destination& candidate) {
+      return std::pair(record_counts[candidate.disk_index], queued_counts[candidate.queue_index]);
+    });
     record_counts[piece.destination->disk_index] += piece.record_count;
-    queues[piece.destination->disk_index].push_back(&piece);
+    queued_counts[piece.destination->queue_index] += piece.record_count;
+    queues[piece.destination->queue_index].push_back(&piece);
   }
   return queues;
 }
@@ -113,13 +134,16 @@ void write_pieces(TaskRun& run, const DiskQueues<Piece*>& disk_queues, const std
 void write_export_files(TaskRun& run, const storage::RootCalls& calls, const PathList& directories,
                         const std::stop_token& stop) {
   std::vector<Destination> destinations;
-  destinations.reserve(directories.size());
+  const auto disk_count = static_cast<std::uint32_t>(run.get_context().disks->get_disk_count());
   for (const std::filesystem::path& path : directories) {
     const io::FileStatus status = calls.run(path, [path] { return io::File::open_directory(path)->get_status(); });
-    destinations.push_back(
-        {path, run.get_context().storage.store->find_disk_index(path, status), calls.get_queue(path)});
+    const std::uint32_t disk_index = run.get_context().storage.store->find_disk_index(path, status);
+    const std::size_t stream_count = count_disk_streams(run.get_context().hardware, disk_index, directories.size());
+    for (std::uint32_t stream_index = 0; stream_index < stream_count; ++stream_index)
+      destinations.push_back({path, disk_index, calls.get_queue(path), stream_index * disk_count + disk_index});
   }
-  std::vector<Piece> pieces = cut_pieces(run.get_spec(), std::max<std::size_t>(destinations.size(), 1));
+  std::vector<Piece> pieces =
+      cut_pieces(run.get_spec(), std::max<std::size_t>(directories.size(), 1), destinations.size());
   std::string last_failure = "each is missing or read-only, or lies on a failed disk";
   while (!pieces.empty()) {
     if (destinations.empty()) throw IoError("none of the export_roots can be written: {}", last_failure);

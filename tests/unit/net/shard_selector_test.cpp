@@ -49,5 +49,15 @@ TEST_F(ShardSelectorTest, EachServiceRotatesOverAllShardsWithoutALoadLimit) {
   }
 }
 
+TEST(ShardSelectorGrowthTest, ManyShardsAreReachedInFewSamples) {
+  double seconds = 0;
+  ShardSelector selector(8, /*max_load=*/0.8, [&](std::size_t) { return seconds; });
+  for (const std::size_t expected_count : {2, 3, 5, 8, 8}) {
+    const Clock::time_point now = Clock::time_point() + std::chrono::seconds(static_cast<int>(++seconds));
+    EXPECT_EQ(selector.select_shard(expected_count - 1, now), expected_count - 1);
+    EXPECT_EQ(selector.select_shard(expected_count, now), 0);
+  }
+}
+
 }  // namespace
 }  // namespace pipesort::net

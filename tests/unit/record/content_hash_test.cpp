@@ -19,6 +19,20 @@ TEST(ContentHashTest, PartsAddUpToTheStoredValue) {
   EXPECT_NE(hash_text("abcdefghij0123456789", 10), kExpectedHash);
 }
 
+TEST(ContentHashTest, HashOfManyRecordsIsTheSumOfTheirOwn) {
+  const std::string text =
+      "Eleven records of 11 bytes each are hashed in two batches and then one at a time, which must not change any of "
+      "their hashes.";
+  std::uint64_t expected_hash = 0;
+  std::uint64_t expected_multiset_hash = 0;
+  for (std::size_t index = 0; index < 11; ++index) {
+    expected_hash += hash_text(text.substr(index * 11, 11), 11, 5 + index);
+    expected_multiset_hash += hash_text(text.substr(index * 11, 11), 11);
+  }
+  EXPECT_EQ(hash_text(text.substr(0, 121), 11, 5), expected_hash);
+  EXPECT_EQ(compute_multiset_hash(std::as_bytes(std::span(text)).first(121), 11), expected_multiset_hash);
+}
+
 TEST(ContentHashTest, DependsOnEveryByte) {
   for (std::size_t record_size = 1; record_size <= 33; ++record_size) {
     const std::string original(3 * record_size, '\0');

@@ -159,6 +159,8 @@ TEST_P(CompressedFileTest, StripesThatAreNotWholeFramesAreReadInWindowsOfAnySize
     ASSERT_TRUE(read_partition(*peer, partition, {0, record_size, first, count, 200 * kKiB + random() % (4 * kMiB)}) ==
                 get_records(first, count));
   }
+  CompressionThreads threads(3);
+  EXPECT_TRUE(read_partition(*peer, partition, {.record_size = record_size, .decoding_threads = &threads}) == records);
   FrameIndexCache cache;
   for (int attempt = 0; attempt < 60; ++attempt) {
     const auto [first, count] = choose_range();
