@@ -8,6 +8,7 @@
 #include <numeric>
 #include <utility>
 
+#include "util/cpu_dispatch.h"
 #include "util/error.h"
 #include "util/numeric.h"
 
@@ -16,9 +17,9 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little, "vectors are stored without conversion");
 
-// Both compile to SSE2 or NEON, which every supported processor has.
 constexpr std::size_t kVectorSize = 16;
 using ByteVector = std::uint8_t __attribute__((vector_size(kVectorSize)));
+using WordVector = std::uint64_t __attribute__((vector_size(kVectorSize)));
 // Each lane has two consecutive values.
 using PairVector = std::uint16_t __attribute__((vector_size(kVectorSize)));
 constexpr unsigned kLaneCount = 8;
@@ -33,7 +34,7 @@ constexpr std::size_t kColumnHeaderSize = 2;
 // By bit count: the largest radix of which two digits fit.
 constexpr std::array<std::uint16_t, kLaneBitCount + 1> kRadixes = {1,  1,  2,  2,  4,  5,   8,   11, 16,
                                                                    22, 32, 45, 64, 90, 128, 181, 256};
-// A dictionary takes scalar passes, so it is built only if a sample of this size promises a gain.
+// A dictionary takes further passes, so it is built only if a sample of this size promises a gain.
 constexpr std::size_t kDictionarySampleSize = 32;
 constexpr std::size_t kMaxSampledDictionarySize = 16;
 
@@ -133,7 +134,6 @@ struct ColumnSummary {
 // Combines all bytes of `vector`. `combine` must be commutative and associative.
 template <typename Combine>
 std::uint8_t reduce_bytes(ByteVector vector, Combine combine) {
-  using WordVector = std::uint64_t __attribute__((vector_size(kVectorSize)));
   const auto halves = std::bit_cast<WordVector>(vector);
   vector = combine(vector, std::bit_cast<ByteVector>(WordVector{halves[1], halves[0]}));
 #pragma GCC unroll 3
@@ -179,27 +179,69 @@ bool is_dictionary_promising(const std::uint8_t* values, std::size_t value_count
   return distinct_count <= std::min(radix / 2, kMaxSampledDictionarySize);
 }
 
-void translate_values(const ValueTable& table, std::uint8_t* values, std::size_t count) {
-#pragma GCC unroll 8
-  for (std::size_t index = 0; index < count; ++index) values[index] = table[values[index]];
+// Returns table[indexes[i] % kVectorSize] for each i.
+ByteVector shuffle_bytes(ByteVector table, ByteVector indexes) {
+#if defined(__clang__)
+  return __builtin_shufflevector(table, indexes);
+#else
+  return __builtin_shuffle(table, indexes);
+#endif
+}
+
+// Replaces each value by its entry in `table`, or by zero unless it is near [min_value, max_value].
+void translate_values(const ValueTable& table, unsigned min_value, unsigned max_value, std::uint8_t* values,
+                      std::size_t vector_count) {
+  for (std::size_t index = 0; index < vector_count; ++index) {
+    const auto vector = load_column_vector<ByteVector>(values + index * kVectorSize);
+    ByteVector entries = {};
+    for (unsigned start = round_down(min_value, kVectorSize); start <= max_value; start += kVectorSize) {
+      const ByteVector candidates = shuffle_bytes(load_column_vector<ByteVector>(&table[start]), vector);
+      entries = (vector & 0xf0) == static_cast<std::uint8_t>(start) ? candidates : entries;
+    }
+    std::memcpy(values + index * kVectorSize, &entries, kVectorSize);
+  }
+}
+
+// The shuffles for the 8 values of one byte of a run bitmap.
+struct RunShuffles {
+  // The indexes of the set bits.
+  std::array<std::uint8_t, 8> changed_indexes;
+  // The set bits up to each bit.
+  std::array<std::uint8_t, 8> run_indexes;
+};
+
+constexpr auto kRunShuffles = [] {
+  std::array<RunShuffles, 256> shuffles{};
+  for (unsigned bits = 0; bits < shuffles.size(); ++bits) {
+    for (std::uint8_t bit = 0, count = 0; bit < 8; ++bit) {
+      if ((bits >> bit & 1) != 0) shuffles[bits].changed_indexes[count++] = bit;
+      shuffles[bits].run_indexes[bit] = count;
+    }
+  }
+  return shuffles;
+}();
+
+// Writes source[indexes[i]] for each i. It reads a whole vector at `source`.
+void gather_bytes(const std::uint8_t* source, const std::array<std::uint8_t, 8>& indexes, std::uint8_t* destination) {
+  const auto index_vector = std::bit_cast<ByteVector>(WordVector{std::bit_cast<std::uint64_t>(indexes), 0});
+  const ByteVector bytes = shuffle_bytes(load_column_vector<ByteVector>(source), index_vector);
+  std::memcpy(destination, &bytes, indexes.size());
 }
 
 // Writes a bit for each value but the first, and the values that differ from their predecessor.
-void pack_runs(const std::uint8_t* values, std::size_t vector_count, std::uint8_t* output) {
-  std::uint8_t* changed_values = output + vector_count * kVectorSize / 8;
-  for (std::size_t start = 0; start < vector_count * kVectorSize; start += 8) {
-    unsigned change_bits = 0;
-    if (std::memcmp(values + start, values + start + 1, 8) != 0) {
-#pragma GCC unroll 8
-      for (unsigned bit = 0; bit < 8; ++bit) {
-        const std::uint8_t value = values[start + bit + 1];
-        const unsigned is_changed = value != values[start + bit] ? 1 : 0;
-        change_bits |= is_changed << bit;
-        *changed_values = value;
-        changed_values += is_changed;
-      }
+void pack_runs(const std::uint8_t* values, std::size_t vector_count, std::uint8_t* bitmap) {
+  std::uint8_t* changed_values = bitmap + vector_count * kVectorSize / 8;
+  for (const std::uint8_t* const end = values + vector_count * kVectorSize; values != end; values += kVectorSize) {
+    const auto masks =
+        std::bit_cast<WordVector>(load_column_vector<ByteVector>(values) != load_column_vector<ByteVector>(values + 1));
+#pragma GCC unroll 2
+    for (std::size_t half = 0; half < 2; ++half) {
+      // Each byte keeps its own bit, and the product sums them in the highest one.
+      const auto bits = static_cast<std::uint8_t>((masks[half] & 0x8040201008040201) * 0x0101010101010101 >> 56);
+      *bitmap++ = bits;
+      gather_bytes(values + 1 + 8 * half, kRunShuffles[bits].changed_indexes, changed_values);
+      changed_values += std::popcount(bits);
     }
-    *output++ = static_cast<std::uint8_t>(change_bits);
   }
 }
 
@@ -220,21 +262,13 @@ void unpack_runs(Bytes& packed, std::size_t vector_count, std::uint8_t first_val
   *run_value = first_value;
   *values++ = first_value;
   for (std::size_t index = 0; index < bitmap_size; ++index) {
-    const unsigned change_bits = bitmap[index];
-#pragma GCC unroll 8
-    for (unsigned bit = 0; bit < 8; ++bit) {
-      run_value += change_bits >> bit & 1;
-      *values++ = *run_value;
-    }
+    const std::uint8_t bits = bitmap[index];
+    gather_bytes(run_value, kRunShuffles[bits].run_indexes, values + 8 * index);
+    run_value += std::popcount(bits);
   }
 }
 
-}  // namespace
-
-// The extra vector also keeps the columns of a power of two of records from sharing a few cache sets.
-std::size_t get_column_capacity(std::size_t value_count) { return round_up(value_count, kVectorSize) + kVectorSize; }
-
-std::size_t pack_column(std::byte* column, std::size_t value_count, std::byte* output) {
+std::size_t pack_values(std::byte* column, std::size_t value_count, std::byte* output) {
   auto* const values = reinterpret_cast<std::uint8_t*>(column);
   auto* const body = reinterpret_cast<std::uint8_t*>(output) + kColumnHeaderSize;
   const auto write_header = [output](ColumnMethod method, unsigned bit_count, unsigned parameter) {
@@ -262,7 +296,7 @@ std::size_t pack_column(std::byte* column, std::size_t value_count, std::byte* o
     const unsigned bit_count = choose_pair_bit_count(entry_count);
     if (const std::size_t size = entry_count + vector_count * bit_count; size < offset_size) {
       write_header(ColumnMethod::kDictionary, bit_count, entry_count);
-      translate_values(ranks, values, vector_count * kVectorSize);
+      translate_values(ranks, summary.min_value, summary.max_value, values, vector_count);
       kPairCodecs[bit_count].pack(values, vector_count, 0, std::copy_n(dictionary.begin(), entry_count, body));
       return kColumnHeaderSize + size;
     }
@@ -277,7 +311,7 @@ std::size_t pack_column(std::byte* column, std::size_t value_count, std::byte* o
   return kColumnHeaderSize + offset_size;
 }
 
-void unpack_column(Bytes& packed, std::size_t value_count, std::byte* column) {
+void unpack_values(Bytes& packed, std::size_t value_count, std::byte* column) {
   auto* const values = reinterpret_cast<std::uint8_t*>(column);
   const std::size_t vector_count = divide_rounding_up(value_count, kVectorSize);
   const std::uint8_t* const header = take_packed_bytes(packed, kColumnHeaderSize);
@@ -294,7 +328,20 @@ void unpack_column(Bytes& packed, std::size_t value_count, std::byte* column) {
   ValueTable dictionary{};
   std::memcpy(dictionary.data(), take_packed_bytes(packed, parameter), parameter);
   unpack(0);
-  translate_values(dictionary, values, value_count);
+  translate_values(dictionary, 0, std::max(parameter, std::uint8_t{1}) - 1, values, vector_count);
+}
+
+}  // namespace
+
+// The extra vector also keeps the columns of a power of two of records from sharing a few cache sets.
+std::size_t get_column_capacity(std::size_t value_count) { return round_up(value_count, kVectorSize) + kVectorSize; }
+
+std::size_t pack_column(std::byte* column, std::size_t value_count, std::byte* output) {
+  return run_with_widest_vectors([=] { return pack_values(column, value_count, output); });
+}
+
+void unpack_column(Bytes& packed, std::size_t value_count, std::byte* column) {
+  run_with_widest_vectors([=, &packed] { unpack_values(packed, value_count, column); });
 }
 
 }  // namespace pipesort::record

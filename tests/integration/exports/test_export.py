@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from harness.exports import list_export_directories, read_export
+from harness.exports import list_export_directories, list_exported_files, read_export
 from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 
@@ -24,6 +24,18 @@ def test_unsorted_dataset_keeps_its_order(cluster):
     cluster.run("generate", "data", "--records", 200_000)
     cluster.run("export", "data", "night")
     assert_same_records(read_export(list_export_directories(cluster)), cluster.get_bytes("data"))
+
+
+def test_fast_disk_gets_a_file_for_each_stream(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1, threads=2)
+    content = ["--distribution", "transactions", "--compress"]
+    cluster.run("generate", "input", "--records", 2_700_000, "--replicas", 1, *content)
+    cluster.run("sort", "input", "output", "--replicas", 1)
+    cluster.run("export", "output", "night")
+    (disk,) = cluster.run_json("nodes")["nodes"][0]["hardware"]["disks"]
+    is_fast = disk["write_bytes_per_second"] >= 800e6 and not disk["is_hard_disk"]
+    assert len(list_exported_files(list_export_directories(cluster))) == (2 if is_fast else 1)
+    assert_same_records(read_export(list_export_directories(cluster)), cluster.get_bytes("output"))
 
 
 def test_existing_files_are_never_overwritten(cluster):
