@@ -11,11 +11,10 @@ namespace {
 // Returns the sum of the hashes of kCount consecutive records. Each is a chain of dependent multiplications, so they
 // advance together.
 template <std::size_t kCount>
-std::uint64_t hash_records(const std::byte* records, std::size_t record_size, std::uint64_t ordinal,
-                           std::uint64_t ordinal_step) {
+std::uint64_t hash_records(const std::byte* records, std::size_t record_size, std::uint64_t ordinal) {
   std::array<std::uint64_t, kCount> hashes;
 #pragma GCC unroll 4
-  for (std::size_t index = 0; index < kCount; ++index) hashes[index] = mix_bits(ordinal + index * ordinal_step + 1);
+  for (std::size_t index = 0; index < kCount; ++index) hashes[index] = mix_bits(ordinal + index + 1);
   std::size_t offset = 0;
   for (std::uint64_t word = 0; offset + sizeof(word) <= record_size; offset += sizeof(word)) {
 #pragma GCC unroll 4
@@ -35,28 +34,31 @@ std::uint64_t hash_records(const std::byte* records, std::size_t record_size, st
   return sum;
 }
 
-std::uint64_t sum_record_hashes(Bytes records, std::size_t record_size, std::uint64_t first_ordinal,
-                                std::uint64_t ordinal_step) {
-  constexpr std::size_t kBatchSize = 4;
-  const std::size_t record_count = records.size() / record_size;
-  std::uint64_t sum = 0;
-  for (std::size_t index = 0; index < record_count;) {
-    const bool is_batch = index + kBatchSize <= record_count;
-    sum += (is_batch ? hash_records<kBatchSize> : hash_records<1>)(&records[index * record_size], record_size,
-                                                                   first_ordinal + index * ordinal_step, ordinal_step);
-    index += is_batch ? kBatchSize : 1;
-  }
-  return sum;
+std::uint64_t hash_record(Bytes record, std::uint64_t ordinal) {
+  return hash_records<1>(record.data(), record.size(), ordinal);
 }
 
 }  // namespace
 
 std::uint64_t compute_content_hash(Bytes records, std::size_t record_size, std::uint64_t first_ordinal) {
-  return sum_record_hashes(records, record_size, first_ordinal, /*ordinal_step=*/1);
+  constexpr std::size_t kBatchSize = 4;
+  std::uint64_t sum = 0;
+  for (; records.size() >= kBatchSize * record_size; records = records.subspan(kBatchSize * record_size)) {
+    sum += hash_records<kBatchSize>(records.data(), record_size, first_ordinal);
+    first_ordinal += kBatchSize;
+  }
+  for (std::size_t index = 0; index < records.size() / record_size; ++index) {
+    sum += hash_record(records.subspan(index * record_size, record_size), first_ordinal + index);
+  }
+  return sum;
 }
 
 std::uint64_t compute_multiset_hash(Bytes records, std::size_t record_size) {
-  return sum_record_hashes(records, record_size, /*first_ordinal=*/0, /*ordinal_step=*/0);
+  std::uint64_t sum = 0;
+  for (; records.size() >= record_size; records = records.subspan(record_size)) {
+    sum += hash_record(records.first(record_size), /*ordinal=*/0);
+  }
+  return sum;
 }
 
 }  // namespace pipesort::record

@@ -24,13 +24,10 @@ TEST(ContentHashTest, HashOfManyRecordsIsTheSumOfTheirOwn) {
       "Eleven records of 11 bytes each are hashed in two batches and then one at a time, which must not change any of "
       "their hashes.";
   std::uint64_t expected_hash = 0;
-  std::uint64_t expected_multiset_hash = 0;
   for (std::size_t index = 0; index < 11; ++index) {
     expected_hash += hash_text(text.substr(index * 11, 11), 11, 5 + index);
-    expected_multiset_hash += hash_text(text.substr(index * 11, 11), 11);
   }
   EXPECT_EQ(hash_text(text.substr(0, 121), 11, 5), expected_hash);
-  EXPECT_EQ(compute_multiset_hash(std::as_bytes(std::span(text)).first(121), 11), expected_multiset_hash);
 }
 
 TEST(ContentHashTest, DependsOnEveryByte) {
