@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
-"""Times verify, export, put, get and mount on one worker on tmpfs, against a parallel read or copy of the same data.
+"""Times verify, export, put, get and mount on one worker on tmpfs, and import --parity on four.
 
-Each run uses a new cluster and a new seed, and prints one line of JSON with rates in GB/s. The commands check their
-data against the dataset's checksums, and the uploaded dataset is verified.
+Each run uses new clusters and a new seed, and prints one line of JSON. Each command has its rate in GB/s, and that rate
+divided by its limit: a parallel copy of the same data if it writes files, and otherwise a parallel read. The commands
+check their data against the dataset's checksums, and the new datasets are verified.
 """
 
 import argparse
 import json
+import os
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -25,6 +27,9 @@ from handover_benchmark import mount_local_directory
 from parallel_copy import measure_copy_seconds
 
 
+WRITING_COMMANDS = ("export", "put", "import --parity")
+
+
 def time_command(cluster: LocalCluster, *arguments: object) -> float:
     start_time = time.monotonic()
     cluster.run(*arguments)
@@ -36,6 +41,18 @@ def time_mount(cluster: LocalCluster, reader_count: int) -> float:
     with ExitStack() as teardown:
         directory = mount_local_directory(cluster, cluster.get_process("worker", 0)["name"], teardown)
         seconds = measure_copy_seconds(sorted(directory.iterdir()), reader_count)
+    return seconds
+
+
+def time_import(binary: Path, arguments: argparse.Namespace) -> float:
+    with run_loaded_cluster(binary, Case(worker_count=4), arguments) as cluster:
+        paths = list_data_files(cluster)
+        for path in paths:
+            os.link(path, path.parents[2] / "import" / path.name)
+        # It touches the memory for the new files.
+        measure_copy_rate(cluster, paths, arguments.cores)
+        seconds = time_command(cluster, "import", "imported", "--glob", "*", "--parity")
+        cluster.run("verify", "imported")
     return seconds
 
 
@@ -55,7 +72,10 @@ def measure_commands(binary: Path, arguments: argparse.Namespace) -> Document:
         cluster.run("unexport", "files")
         seconds["put"] = time_command(cluster, "put", "uploaded", *paths, "--replicas", 1)
         cluster.run("verify", "uploaded", "--input", "input")
-    return {name: round(arguments.input_gb / value, 1) for name, value in seconds.items()}
+    seconds["import --parity"] = time_import(binary, arguments)
+    limits = {name: seconds["copy" if name in (*WRITING_COMMANDS, "copy") else "read"] for name in seconds}
+    return {name: [round(arguments.input_gb / value, 1), round(limits[name] / value, 2)]
+            for name, value in seconds.items()}
 
 
 def main() -> None:
