@@ -34,8 +34,9 @@ constexpr double kDiskPerByte = 0.1;
 constexpr double kNetworkPerByte = 0.8;
 // Both ends, without AVX-512, which halves it.
 constexpr double kTlsPerByte = 0.6;
-constexpr double kCompressPerByte = 1.5;
-constexpr double kDecompressPerByte = 0.6;
+// Of packed columns, with the choice of the encoding. See journal/compressed-datasets.md.
+constexpr double kCompressPerByte = 0.4;
+constexpr double kDecompressPerByte = 0.22;
 // Threads share caches, memory bandwidth and often physical cores, so N of them do the work of N^exponent.
 constexpr double kParallelSpeedupExponent = 0.6;
 // A frame stays in the cache of one core.

@@ -5,7 +5,7 @@
 namespace pipesort::sort {
 
 Bytes BlockCodec::compress(Bytes records) {
-  if (++block_count_ % record::kFramesPerEncodingChoice == 0) encoding_ = codec_.choose_encoding(records, tagged_size_);
+  if (block_count_++ % record::kFramesPerEncodingChoice == 0) encoding_ = codec_.choose_encoding(records, tagged_size_);
   return codec_.encode_frame(records, tagged_size_, encoding_);
 }
 

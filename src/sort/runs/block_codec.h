@@ -25,7 +25,7 @@ class BlockCodec {
  private:
   const std::size_t tagged_size_;
   record::FrameCodec codec_;
-  record::FrameEncoding encoding_ = record::FrameEncoding::kColumns;
+  record::FrameEncoding encoding_ = record::FrameEncoding::kPackedColumns;
   std::size_t block_count_ = 0;
   Bytes decompressed_;
 };
