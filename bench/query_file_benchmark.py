@@ -1,11 +1,17 @@
 #!/usr/bin/env python3
-"""Times sort-file with filters and totals, and optionally DuckDB, which reads and writes uncompressed Parquet."""
+"""Times sort-file, with and without filters and totals, and optionally DuckDB and Polars, from files to files.
+
+Each peer gets its fastest format: uncompressed Parquet for DuckDB, and uncompressed Arrow for Polars. Neither sorts
+stably or syncs its output. Polars runs only the plain sort, has no memory limit, and is timed without its start.
+"""
 
 import argparse
 import json
+import os
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from query_data import RECORD_TYPE, TENTH_CONDITION, write_payments
@@ -18,6 +24,15 @@ SELECTIONS = {
     "keep_tenth": f"* FROM input WHERE {TENTH_CONDITION} ORDER BY card",
     "totals": "merchant, sum(amount), count(*) FROM input GROUP BY 1 ORDER BY 1",
 }
+
+
+POLARS_CONVERSION = "import polars; polars.read_parquet('input.parquet').write_ipc('input.arrow')"
+POLARS_SORT = """
+import time, polars
+start_seconds = time.monotonic()
+polars.read_ipc('input.arrow').sort('card').write_ipc('output')
+print(time.monotonic() - start_seconds)
+"""
 
 
 def time_command(directory: Path, *arguments: object) -> tuple[float, str]:
@@ -41,16 +56,35 @@ def time_duckdb(arguments: argparse.Namespace, directory: Path, name: str) -> fl
     return time_command(directory, arguments.duckdb, "-c", script)[0]
 
 
-def main() -> None:
+def time_peers(arguments: argparse.Namespace, directory: Path, name: str) -> Iterator[tuple[str, float]]:
+    if arguments.duckdb:
+        yield "duckdb", time_duckdb(arguments, directory, name)
+        (directory / "output").unlink()
+    if arguments.polars_python and name == "sort":
+        yield "polars", round(float(time_command(directory, arguments.polars_python, "-c", POLARS_SORT)[1]), 3)
+        (directory / "output").unlink()
+
+
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--query", choices=SELECTIONS, action="append", help="repeatable; default: all")
     parser.add_argument("--records", type=int, default=10**7)
     parser.add_argument("--memory", default="2GiB")
-    parser.add_argument("--threads", type=int, default=8)
+    parser.add_argument("--threads", type=int, default=8, help="all programs are restricted to this many cores")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build" / "pipesort")
     parser.add_argument("--duckdb", type=Path, help="its command-line program")
+    parser.add_argument("--polars-python", type=Path, help="an interpreter that has Polars; needs --duckdb")
     parser.add_argument("--directory", type=Path, default=Path("/dev/shm"))
     arguments = parser.parse_args()
+    if arguments.polars_python and not arguments.duckdb:
+        parser.error("--polars-python needs --duckdb, which converts the input")
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: arguments.threads])
     arguments.binary = arguments.binary.resolve()
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory_name:
         directory = Path(directory_name)
@@ -58,21 +92,23 @@ def main() -> None:
         layout: list[object] = ["--schema", "schema.toml", "--record-format", "binary", "--quiet"]
         if arguments.duckdb:
             convert_to_parquet(arguments, directory, layout)
+        if arguments.polars_python:
+            time_command(directory, arguments.polars_python, "-c", POLARS_CONVERSION)
         limits = ["--memory", arguments.memory, "--threads", arguments.threads]
         command = [arguments.binary, "sort-file", "input.dat", "output", "--json", *layout, *limits]
         read_command = ["dd", "if=input.dat", "of=/dev/null", "bs=1M", "status=none"]
         times: dict[str, list[float]] = {"input_bytes": [arguments.records * RECORD_TYPE.itemsize]}
         for _ in range(arguments.runs):
             times.setdefault("read", []).append(time_command(directory, *read_command)[0])
-            for name, query in queries.items():
+            for name in arguments.query or queries:
+                query = queries[name]
                 seconds, output = time_command(directory, *command, *query.options)
                 if json.loads(output)["record_count"] != query.expected_record_count:
                     raise RuntimeError(f"query {name} gave {output}, expected count={query.expected_record_count}")
                 times.setdefault(name, []).append(seconds)
                 (directory / "output").unlink()
-                if arguments.duckdb:
-                    times.setdefault(f"{name}_duckdb", []).append(time_duckdb(arguments, directory, name))
-                    (directory / "output").unlink()
+                for peer, seconds in time_peers(arguments, directory, name):
+                    times.setdefault(f"{name}_{peer}", []).append(seconds)
         print(json.dumps(times))
 
 

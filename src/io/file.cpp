@@ -1,9 +1,12 @@
 #include "io/file.h"
 
+#include <linux/magic.h>
+
 #include <atomic>
 #include <climits>
 #include <vector>
 
+#include "io/huge_pages.h"
 #include "util/logging.h"
 #include "util/numeric.h"
 
@@ -11,6 +14,9 @@ namespace pipesort::io {
 namespace {
 
 std::atomic<std::uint64_t> next_file_id = 1;
+
+// Until a file is truncated, its unused extents are missing for other files.
+constexpr std::uint64_t kMinFreeBytesForHugePages = 64 * kHugePageExtentBytes;
 
 // O_NONBLOCK keeps open() from blocking on a FIFO, which the constructor then rejects.
 std::shared_ptr<File> open_file(const std::filesystem::path& path, int flags, std::string_view verb) {
@@ -112,6 +118,8 @@ std::size_t File::transfer(IoDirection direction, std::uint64_t offset, std::spa
   const bool is_read = direction == IoDirection::kRead;
   const auto system_call = is_read ? &FileSystem::preadv : &FileSystem::pwritev;
   std::vector<iovec> vectors = make_io_vectors(path_, offset, spans);
+  std::unique_lock write_lock(tmpfs_write_mutex_, std::defer_lock);
+  if (!is_read && is_on_tmpfs()) write_lock.lock();
   std::size_t total_bytes = 0;
   for (std::span<iovec> pending = vectors; !pending.empty();) {
     const std::span<iovec> batch = pending.first(std::min<std::size_t>(pending.size(), IOV_MAX));
@@ -150,6 +158,31 @@ void File::allocate(int mode, std::uint64_t offset, std::uint64_t size) {
 }
 
 void File::preallocate(std::uint64_t offset, std::uint64_t size) { allocate(0, offset, size); }
+
+bool File::is_on_tmpfs() const {
+  std::call_once(file_system_query_, [this] {
+    struct statfs status {};
+    is_on_tmpfs_ = get_file_system().fstatfs(descriptor_.get(), status) == 0 && status.f_type == TMPFS_MAGIC;
+  });
+  return is_on_tmpfs_;
+}
+
+bool File::try_add_huge_pages(std::uint64_t start, std::uint64_t end) {
+  if (!is_on_tmpfs()) return false;
+  std::uint64_t previous_end = huge_page_end_;
+  std::uint64_t offset = 0;
+  do {
+    offset = std::max(previous_end, round_up(start, kHugePageExtentBytes));
+    if (offset + kHugePageExtentBytes > end) return false;
+  } while (!huge_page_end_.compare_exchange_weak(previous_end, offset + kHugePageExtentBytes));
+  struct statfs status {};
+  if (get_file_system().fstatfs(descriptor_.get(), status) != 0) throw_errno("find the free space for", path_);
+  if (status.f_bavail * status.f_bsize < kMinFreeBytesForHugePages) return false;
+  // Unlike a truncation, this cannot shrink the file.
+  preallocate(offset + kHugePageExtentBytes - kIoAlignment, kIoAlignment);
+  advise_huge_pages(descriptor_.get(), offset);
+  return true;
+}
 
 void File::punch_hole(std::uint64_t offset, std::uint64_t size) {
   allocate(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size);

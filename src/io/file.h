@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <span>
 
 #include "io/file_system.h"
@@ -55,6 +57,10 @@ class File {
 
   // Allocates [offset, offset + size) and extends the file to cover it. Does nothing if the file system cannot.
   void preallocate(std::uint64_t offset, std::uint64_t size);
+  // For a growing file on tmpfs that is later truncated or discarded: extends it by one extent of io/huge_pages.h,
+  // the first within [start, end) that lies behind those of earlier calls. Returns false if there is none, on other
+  // file systems, and if little space is left.
+  bool try_add_huge_pages(std::uint64_t start, std::uint64_t end);
   // Frees the blocks in [offset, offset + size), which then read as zeros. Does nothing if the file system cannot.
   void punch_hole(std::uint64_t offset, std::uint64_t size);
   // Sets the size, which need not be aligned. Use it to remove the padding of the last write.
@@ -70,6 +76,7 @@ class File {
   // Unique among all files that this process ever opens.
   std::uint64_t get_id() const { return id_; }
   std::uint64_t get_file_system_id() const { return file_system_id_; }
+  bool is_on_tmpfs() const;
 
  private:
   void enable_direct_io();
@@ -81,6 +88,11 @@ class File {
   const std::uint64_t id_;
   std::uint64_t file_system_id_ = 0;
   bool is_direct_ = false;
+  std::atomic<std::uint64_t> huge_page_end_ = 0;
+  mutable std::once_flag file_system_query_;
+  mutable bool is_on_tmpfs_ = false;
+  // tmpfs runs one write to a file at a time, and the others would spin in the kernel.
+  std::mutex tmpfs_write_mutex_;
   Mutex sync_mutex_;
   int sync_error_number_ GUARDED_BY(sync_mutex_) = 0;
 };

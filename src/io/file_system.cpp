@@ -110,6 +110,10 @@ int FileSystem::statfs(const Path& path, struct statfs& status) {
   return TEMP_FAILURE_RETRY(::statfs(path.c_str(), &status));
 }
 
+int FileSystem::fstatfs(int descriptor, struct statfs& status) {
+  return TEMP_FAILURE_RETRY(::fstatfs(descriptor, &status));
+}
+
 int FileSystem::statvfs(const Path& path, struct statvfs& status) {
   return TEMP_FAILURE_RETRY(::statvfs(path.c_str(), &status));
 }

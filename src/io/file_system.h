@@ -59,6 +59,7 @@ class FileSystem {
   // Does not follow a symbolic link.
   virtual int statx(const Path& path, unsigned mask, struct statx& status);
   virtual int statfs(const Path& path, struct statfs& status);
+  virtual int fstatfs(int descriptor, struct statfs& status);
   virtual int statvfs(const Path& path, struct statvfs& status);
   // Like open(), it uses the effective IDs and capabilities.
   virtual int access(const Path& path, int mode);

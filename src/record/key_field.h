@@ -36,8 +36,14 @@ struct KeyField {
     return type == pb::KeyField::packed || type == pb::KeyField::zoned || type == pb::KeyField::decimal;
   }
 
-  // Returns the number of bytes that load_word() may read.
   std::size_t get_plain_length() const { return is_plain() ? length : 0; }
+  bool is_little_endian_integer() const { return type == pb::KeyField::uint_le || type == pb::KeyField::int_le; }
+  bool is_signed_integer() const { return type == pb::KeyField::int_be || type == pb::KeyField::int_le; }
+  // Returns the number of bytes that load_word() may read.
+  std::size_t get_word_length() const {
+    const bool is_word = length == sizeof(std::uint64_t) && (is_little_endian_integer() || is_signed_integer());
+    return is_plain() || is_word ? length : 0;
+  }
 
   // Returns the number of bytes that the field takes in the sort key.
   std::size_t get_encoded_length() const {
@@ -46,8 +52,15 @@ struct KeyField {
   }
 
   // Returns bytes [start, start + 8) of the field as they compare in the sort key. They must lie below
-  // get_plain_length().
+  // get_word_length().
   std::uint64_t load_word(const std::byte* record, std::size_t start) const {
+    const std::uint64_t word = load_plain_word(record, start);
+    const std::uint64_t sign_bit = static_cast<std::uint64_t>(is_signed_integer()) << 63;
+    return (is_little_endian_integer() ? __builtin_bswap64(word) : word) ^ sign_bit;
+  }
+
+  // The same for a plain field.
+  std::uint64_t load_plain_word(const std::byte* record, std::size_t start) const {
     std::uint64_t word = 0;
     std::memcpy(&word, record + offset + start, sizeof word);
     return __builtin_bswap64(word) ^ -static_cast<std::uint64_t>(descending);

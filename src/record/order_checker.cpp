@@ -19,14 +19,20 @@ int compare_field(const KeyField& field, const void* left, const void* right) {
   return std::memcmp(left, right, field.length);
 }
 
-// The first 8 bytes decide for most adjacent records, at a fraction of the cost of a call to memcmp.
+// The first words decide for most adjacent records, at a fraction of the cost of a call to memcmp. Those of digits
+// often tie in the first.
 bool has_smaller_prefix(const KeyField& field, const std::byte* left, const std::byte* right) {
-  std::uint64_t left_word = 0;
-  std::uint64_t right_word = 0;
-  if (field.type != pb::KeyField::bytes || field.length < sizeof left_word) return false;
-  std::memcpy(&left_word, left + field.offset, sizeof left_word);
-  std::memcpy(&right_word, right + field.offset, sizeof right_word);
-  return field.descending ? be64toh(right_word) < be64toh(left_word) : be64toh(left_word) < be64toh(right_word);
+  constexpr std::size_t kWordSize = sizeof(std::uint64_t);
+  if (field.type != pb::KeyField::bytes || field.length < kWordSize) return false;
+  const auto load_words = [&](const std::byte* record) {
+    std::uint64_t first_word = 0;
+    std::uint64_t second_word = 0;
+    std::memcpy(&first_word, record + field.offset, kWordSize);
+    // It may overlap the first.
+    std::memcpy(&second_word, record + field.offset + std::min(field.length - kWordSize, kWordSize), kWordSize);
+    return Uint128{be64toh(first_word)} << 64 | be64toh(second_word);
+  };
+  return field.descending ? load_words(right) < load_words(left) : load_words(left) < load_words(right);
 }
 
 }  // namespace

@@ -45,7 +45,7 @@ Disk::Disk(const DiskOptions& options, std::unique_ptr<Device> device)
       io_timeout_(options.io_timeout),
       device_(std::move(device)),
       dispatcher_(std::make_shared<DiskDispatcher>(directory_, io_timeout_, device_, FileSystemRole::kOwn,
-                                                   options.max_queue_depth)),
+                                                   options.max_queue_depth, options.uses_huge_pages)),
       calls_(std::make_shared<CallQueue>(std::min(kDiskCallThreadCount, options.max_queue_depth))) {
   const auto file_system_id = std::make_shared<std::uint64_t>();
   const auto probe_directory = [file_system_id, directory = directory_, monitor = monitor_] {

@@ -19,6 +19,8 @@ namespace pipesort::io {
 
 class DiskDispatcher;
 
+inline constexpr std::size_t kMinMemoryForHugePages = 448 * kMiB;
+
 struct DiskOptions {
   std::filesystem::path directory;
   // Empty for a real disk. Otherwise the file that configures the emulation; see io/disk_emulation.h.
@@ -27,6 +29,9 @@ struct DiskOptions {
   Seconds io_timeout{60};
   // Limits the requests that run at a time, and so their threads, to fewer than the device could take.
   std::size_t max_queue_depth = SIZE_MAX;
+  // Large files on tmpfs grow by huge pages. Each running write may then add io::kHugePageExtentBytes to the resident
+  // set of the process, so it is for those with at least kMinMemoryForHugePages.
+  bool uses_huge_pages = false;
 };
 
 // One disk directory with its request queue. Requests complete in any order: the scheduler prefers the request that

@@ -40,7 +40,7 @@ struct DiskRequest {
   bool is_urgent = false;
   // If a stop is requested before the transfer starts, the request fails with CancelledError and costs no disk time.
   std::stop_token stop;
-  // For a write to a growing file that is later truncated or discarded: a hard disk may extend the file further.
+  // For a write to a growing file that is later truncated or discarded: the disk may extend the file further.
   bool may_preallocate = false;
   StallPolicy stall_policy = StallPolicy::kWait;
   WorkClass work_class = ScopedWorkClass::get_current();

@@ -12,8 +12,6 @@ namespace {
 
 // The copy finds a tile in the CPU cache, where the tally has left it.
 constexpr std::size_t kScanTileBytes = 32 * kKiB;
-// The chunks of a filter do not become runs, and small ones leave most pages of their buffers untouched.
-constexpr std::size_t kMaxFilteredChunkBytes = 2 * kMiB;
 // The merge restarts at each of its limits.
 constexpr std::size_t kMaxLimitCount = 128;
 
@@ -65,8 +63,8 @@ void FileScanner::visit_chunks(std::size_t chunk_record_count, const std::functi
 }
 
 void FileScanner::scan_chunks(const std::stop_token& stop) {
-  const Buffer tagged_records = buffers_->acquire(stop);
-  Bytes batch;
+  const Buffer tagged_records = batch_buffers_->acquire(stop);
+  Bytes batch(tagged_records.data(), 0);
   const auto read_chunk = [&](const InputChunk& chunk) {
     const MergeLimit cut = cut_chooser_.choose_cut(chunk.records, chunk.first_ordinal);
     record::Tally tally;
@@ -77,7 +75,9 @@ void FileScanner::scan_chunks(const std::stop_token& stop) {
       record::validate_keys(format_.get_fields(), tile, format_.get_record_size(), ordinal);
     };
     MergeLimit lowest_withheld = MergeLimit::make_infinite(format_);
-    batch = tag_selected_records(chunk, tagged_records, check_tile, [&](const std::byte* record) {
+    std::byte* const batch_end = tagged_records.data() + batch.size();
+    const Bytes added = tag_selected_records(chunk, batch_end, check_tile, [&](const std::byte* record) {
+      if (cut.is_infinite()) return true;
       const bool is_below_cut = cut.admits(record);
       if (!is_below_cut && lowest_withheld.admits(record)) {
         lowest_withheld =
@@ -85,31 +85,38 @@ void FileScanner::scan_chunks(const std::stop_token& stop) {
       }
       return is_below_cut;
     });
+    batch = {batch.data(), batch.size() + added.size()};
     options_.report_chunk(tally.record_count);
     const MutexLock lock(mutex_);
     tally_ += {.input = tally, .kept = tally, .projected = tally};
     if (!lowest_withheld.is_infinite())
       withheld_chunks_.push_back({chunk.first_ordinal, lowest_withheld.get_sort_key()});
   };
-  visit_chunks(
-      options_.chunk_record_count, read_chunk,
-      [&] {
-        store_.add_batch({&batch, 1}, stop);
-      },
-      stop);
+  const auto add_batch = [&] {
+    store_.add_batch({&batch, 1}, stop);
+    batch = batch.first(0);
+  };
+  const std::size_t chunk_bytes = options_.chunk_record_count * format_.get_tagged_size();
+  const auto add_full_batch = [&] {
+    if (batch.size() + chunk_bytes > store_.get_preferred_batch_bytes()) add_batch();
+  };
+  visit_chunks(options_.chunk_record_count, read_chunk, add_full_batch, stop);
+  add_batch();
 }
 
 // A batch of the store collects the kept records of several chunks, so that its runs are as long as without a filter.
 void FileScanner::filter_chunks(const std::stop_token& stop) {
   const record::RecordFilter& filter = *options_.filter;
   const std::size_t input_size = filter.get_input_record_size();
-  const std::size_t batch_bytes = options_.chunk_record_count * format_.get_tagged_size();
-  const Buffer tagged_records = buffers_->acquire(stop);
+  const auto get_batch_bytes = [&] { return round_up(store_.get_preferred_batch_bytes(), format_.get_tagged_size()); };
+  std::size_t batch_bytes = get_batch_bytes();
+  const Buffer tagged_records = batch_buffers_->acquire(stop);
   std::byte* end = tagged_records.data();
   const auto add_batch = [&] {
     const Bytes batch(tagged_records.data(), std::exchange(end, tagged_records.data()));
     store_.add_batch({&batch, 1}, stop);
     options_.report_kept_records(batch.size() / format_.get_tagged_size());
+    batch_bytes = get_batch_bytes();
   };
   const record::TaggedRecordSink add_records = [&](Bytes records) {
     while (!records.empty()) {
@@ -132,7 +139,8 @@ void FileScanner::filter_chunks(const std::stop_token& stop) {
     options_.report_chunk(ordinal - chunk.first_ordinal);
   };
   visit_chunks(
-      std::max<std::size_t>(1, std::min(batch_bytes, kMaxFilteredChunkBytes) / input_size), read_chunk, [] {}, stop);
+      std::max<std::size_t>(1, options_.chunk_record_count * format_.get_tagged_size() / input_size), read_chunk, [] {},
+      stop);
   stage.flush(add_records);
   add_batch();
   const MutexLock lock(mutex_);
@@ -141,7 +149,7 @@ void FileScanner::filter_chunks(const std::stop_token& stop) {
 
 // A change of the file since the first read fails the proof of the output, so the chunks are not tallied again.
 void FileScanner::rescan_chunks(const std::stop_token& stop) {
-  const Buffer tagged_records = buffers_->acquire(stop);
+  const Buffer tagged_records = batch_buffers_->acquire(stop);
   std::size_t next_index = 0;
   std::optional<InputChunk> chunk;
   const auto read_ahead = [&] {
@@ -157,7 +165,8 @@ void FileScanner::rescan_chunks(const std::stop_token& stop) {
     reread_bytes_ += chunk->records.size();
     const MergeLimit cut(format_, withheld_chunks_[index].lowest_key);
     const Bytes batch = tag_selected_records(
-        *chunk, tagged_records, [](Bytes /*tile*/) {}, [&](const std::byte* record) { return !cut.admits(record); });
+        *chunk, tagged_records.data(), [](Bytes /*tile*/) {},
+        [&](const std::byte* record) { return !cut.admits(record); });
     read_ahead();
     store_.add_batch({&batch, 1}, stop);
     finish_second_read(index);
@@ -175,11 +184,11 @@ void FileScanner::finish_second_read(std::size_t withheld_index) {
 
 // Returns the tagged records for which `is_selected` holds. `visit_tile` gets all raw records, in order.
 template <typename VisitTile, typename IsSelected>
-Bytes FileScanner::tag_selected_records(const InputChunk& chunk, const Buffer& destination, VisitTile visit_tile,
+Bytes FileScanner::tag_selected_records(const InputChunk& chunk, std::byte* destination, VisitTile visit_tile,
                                         IsSelected is_selected) const {
   const std::size_t record_size = format_.get_record_size();
   const std::size_t tagged_size = format_.get_tagged_size();
-  std::byte* selected_end = destination.data();
+  std::byte* selected_end = destination;
   std::uint64_t ordinal = chunk.first_ordinal;
   for (Bytes records = chunk.records; !records.empty();) {
     const Bytes tile = records.first(std::min<std::size_t>(records.size(), round_up(kScanTileBytes, record_size)));
@@ -191,7 +200,7 @@ Bytes FileScanner::tag_selected_records(const InputChunk& chunk, const Buffer& d
     }
     records = records.subspan(tile.size());
   }
-  return {destination.data(), selected_end};
+  return {destination, selected_end};
 }
 
 }  // namespace pipesort::sort

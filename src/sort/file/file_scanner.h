@@ -16,11 +16,13 @@ namespace pipesort::sort {
 // first read withholds the records that memory cannot hold, and a second read adds them while the store merges.
 class FileScanner {
  public:
-  // One for the tagged copy of a chunk, and the others for reads. A second read takes two.
-  static constexpr std::size_t kBuffersPerThread = 4;
+  // For reads. A second read takes one.
+  static constexpr std::size_t kBuffersPerThread = 3;
 
   struct Options {
     std::size_t chunk_record_count = 0;
+    // At least chunk_record_count, and equal to it unless sample_bytes is zero.
+    std::size_t batch_record_count = 0;
     std::size_t thread_count = 1;
     // As for CutChooser. Zero withholds nothing, and is required if the input has a stream.
     std::size_t sample_bytes = 0;
@@ -35,14 +37,16 @@ class FileScanner {
   };
 
   // `input`, `format`, `disk` and `store` must outlive the scanner. A buffer of `buffers` must hold a tagged chunk, or
-  // one input record if that is larger, and 2 * kIoAlignment more bytes.
+  // one input record if that is larger, and 2 * kIoAlignment more bytes. `arena` must have a batch for each thread.
   FileScanner(Options options, FileInput& input, const record::SortKeyFormat& format, io::Disk& disk,
-              std::shared_ptr<BufferPool> buffers, RunStore& store)
+              std::shared_ptr<BufferPool> buffers, const std::shared_ptr<MemoryArena>& arena, RunStore& store)
       : options_(std::move(options)),
         input_(input),
         format_(format),
         disk_(disk),
         buffers_(std::move(buffers)),
+        batch_buffers_(std::make_shared<BufferPool>(arena, options_.batch_record_count * format.get_tagged_size(),
+                                                    options_.thread_count)),
         store_(store),
         cut_chooser_(format, store, input.get_record_count().value_or(0), options_.sample_bytes,
                      (options_.thread_count - 1) * options_.chunk_record_count) {}
@@ -72,7 +76,7 @@ class FileScanner {
   void rescan_chunks(const std::stop_token& stop);
   void finish_second_read(std::size_t withheld_index);
   template <typename VisitTile, typename IsSelected>
-  Bytes tag_selected_records(const InputChunk& chunk, const Buffer& destination, VisitTile visit_tile,
+  Bytes tag_selected_records(const InputChunk& chunk, std::byte* destination, VisitTile visit_tile,
                              IsSelected is_selected) const;
 
   const Options options_;
@@ -80,6 +84,7 @@ class FileScanner {
   const record::SortKeyFormat& format_;
   io::Disk& disk_;
   const std::shared_ptr<BufferPool> buffers_;
+  const std::shared_ptr<BufferPool> batch_buffers_;
   RunStore& store_;
   CutChooser cut_chooser_;
   std::atomic<std::size_t> next_withheld_index_ = 0;

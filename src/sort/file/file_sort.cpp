@@ -27,11 +27,27 @@ void validate_options(const FileSortOptions& options) {
   }
 }
 
-std::vector<io::DiskOptions> list_disks(const std::vector<fs::path>& directories) {
+std::vector<io::DiskOptions> list_disks(const std::vector<fs::path>& directories, bool uses_huge_pages = false) {
   std::vector<io::DiskOptions> disks;
   disks.reserve(directories.size());
-  for (const fs::path& directory : directories) disks.push_back({.directory = directory});
+  for (const fs::path& directory : directories)
+    disks.push_back({.directory = directory, .uses_huge_pages = uses_huge_pages});
   return disks;
+}
+
+bool is_on_tmpfs(const io::Disk& disk) {
+  return disk.is_usable() && io::File::open_directory(disk.get_directory())->is_on_tmpfs();
+}
+
+// The disks are not calibrated. With the initial estimate of their rate, runs for tmpfs would be compressed.
+void set_tmpfs_rates(const io::DiskSet& disks) {
+  constexpr double kTmpfsBytesPerSecond = 2e9;
+  pb::DiskRates rates;
+  rates.set_read_bytes_per_second(kTmpfsBytesPerSecond);
+  rates.set_write_bytes_per_second(kTmpfsBytesPerSecond);
+  for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
+    if (is_on_tmpfs(disks.get_disk(index))) disks.get_disk(index).set_rates(rates);
+  }
 }
 
 // Returns the disk space that the runs need if they do not compress. The store retains at least half of its memory,
@@ -98,17 +114,6 @@ record::SortKeyFormat make_output_format(const FileSortOptions& options) {
   return {options.filter->get_output_schema().record_size(), options.filter->project_key()};
 }
 
-// `record_count` is that of the input, and 0 if it is unknown.
-MemoryPlan plan_input_memory(const FileSortOptions& options, const record::SortKeyFormat& format,
-                             std::uint64_t record_count) {
-  if (options.filter == nullptr) return plan_memory(options, format, record_count);
-  MemoryPlan plan = plan_memory(options, format, /*record_count=*/0);
-  // The store does not compress what is known to fit in its memory.
-  const std::uint64_t max_bytes = record_count * format.get_tagged_size();
-  if (max_bytes < plan.store.memory_bytes) plan.store.expected_bytes = max_bytes;
-  return plan;
-}
-
 // Runs the second pass, and proves its output against the `tally` of the first.
 FileSortResult merge_output(RunStore& store, FileScanner& scanner, OutputSink& output, const FileSortOptions& options,
                             const record::FilterTally& tally, const std::stop_token& stop) {
@@ -154,37 +159,45 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   // As with a stream, the size of a filtered input is known only after the scan.
   const bool has_record_count = input.get_record_count() && filter == nullptr;
   const std::uint64_t record_count = has_record_count ? input.get_record_count().value_or(0) : 0;
-  const MemoryPlan plan = plan_input_memory(options, format, input.get_record_count().value_or(0));
 
   // Input and output have a request queue of their own, which the runs do not share.
   const bool is_stream = static_cast<bool>(targets.output_stream);
   const io::DiskSet file_disks(
       list_disks({is_stream ? targets.temp_directories.front() : targets.output_path.parent_path()}));
   io::Disk& file_disk = file_disks.get_disk(0);
-  io::DiskSet run_disks(list_disks(targets.temp_directories));
-  const std::uint64_t run_bytes = has_record_count ? estimate_run_bytes(format, plan.store) : 0;
   const bool is_encoded = is_stream || options.conversion.create_sink;
+  const MemoryPlan plan =
+      plan_memory(options, format, input.get_record_count().value_or(0), !is_encoded && is_on_tmpfs(file_disk));
+  io::DiskSet run_disks(list_disks(targets.temp_directories, options.memory_bytes >= io::kMinMemoryForHugePages));
+  set_tmpfs_rates(run_disks);
+  const std::uint64_t run_bytes = has_record_count ? estimate_run_bytes(format, plan.store) : 0;
   validate_free_space(file_disk, is_encoded ? 0 : record_count * record_size, run_disks, run_bytes);
 
-  const auto arena = std::make_shared<MemoryArena>(plan.store.memory_bytes + plan.buffer_count * plan.buffer_size);
+  const auto arena = std::make_shared<MemoryArena>(plan.get_arena_bytes());
   const auto buffers = std::make_shared<BufferPool>(arena, plan.buffer_size, plan.buffer_count);
   RunStore store(format, arena, run_disks, plan.store, stop);
   ProgressReporter progress(options, input.get_record_count().value_or(0));
   std::optional<OutputFile> output_file;
   std::optional<EncodedOutput> encoded_output;
   const auto create_output = [&](std::uint64_t count) -> OutputSink* {
-    OutputFile::Options output_options{targets.output_path, record_size, count, plan.chunk_record_count,
-                                       std::bind_front(&ProgressReporter::set_written_records, &progress)};
+    OutputFile::Options output_options{targets.output_path,
+                                       record_size,
+                                       count,
+                                       plan.chunk_record_count,
+                                       std::bind_front(&ProgressReporter::set_written_records, &progress),
+                                       plan.huge_page_thread_count};
     if (!is_encoded) return &output_file.emplace(std::move(output_options), file_disk, buffers);
     return &encoded_output.emplace(std::move(output_options), options.conversion.create_sink,
                                    std::move(targets.output_stream), file_disk, buffers);
   };
-  const bool may_reread = run_bytes > 0 && !has_dedicated_run_disks(run_disks, input, is_stream ? nullptr : &file_disk);
+  const bool may_reread = run_bytes > 0 && plan.chunk_record_count == plan.batch_record_count &&
+                          !has_dedicated_run_disks(run_disks, input, is_stream ? nullptr : &file_disk);
   BlockingQueue<std::uint64_t> kept_counts;
-  FileScanner scanner({plan.chunk_record_count, plan.thread_count, may_reread ? plan.sample_bytes : 0,
-                       std::bind_front(&ProgressReporter::add_read_records, &progress), filter,
-                       [&](std::uint64_t count) { kept_counts.push(count); }, plan.combiner_bytes},
-                      input, format, file_disk, buffers, store);
+  FileScanner scanner(
+      {plan.chunk_record_count, plan.batch_record_count, plan.thread_count, may_reread ? plan.sample_bytes : 0,
+       std::bind_front(&ProgressReporter::add_read_records, &progress), filter,
+       [&](std::uint64_t count) { kept_counts.push(count); }, plan.combiner_bytes},
+      input, format, file_disk, buffers, arena, store);
 
   OutputSink* output = nullptr;
   record::FilterTally tally;

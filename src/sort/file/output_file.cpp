@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "io/huge_pages.h"
 #include "io/output_path.h"
 #include "io/temporary_link.h"
+#include "util/concurrency/parallel.h"
 #include "util/random_id.h"
 
 namespace pipesort::sort {
@@ -28,8 +30,16 @@ OutputFile::OutputFile(Options options, io::Disk& disk, std::shared_ptr<BufferPo
 
 void OutputFile::reserve_records(std::uint64_t record_count) {
   const std::uint64_t size = record_count * options_.record_size;
-  if (size > 0) file_->preallocate(reserved_bytes_, size);
-  reserved_bytes_ += size;
+  const std::uint64_t start = std::exchange(reserved_bytes_, reserved_bytes_ + size);
+  if (options_.huge_page_thread_count == 0) return file_->preallocate(start, size);
+  const std::uint64_t first_extent = start / io::kHugePageExtentBytes;
+  const std::uint64_t extent_count = reserved_bytes_ / io::kHugePageExtentBytes - first_extent;
+  run_in_parallel(extent_count, options_.huge_page_thread_count,
+                  [&](std::size_t /*index*/, const std::stop_token& /*stop*/) {
+                    file_->try_add_huge_pages(/*start=*/0, reserved_bytes_);
+                  });
+  // For the huge pages that the kernel has not provided.
+  file_->preallocate(first_extent * io::kHugePageExtentBytes, extent_count * io::kHugePageExtentBytes);
 }
 
 // A stripe's address is congruent to its file offset modulo kIoAlignment, so that it is written without a copy.

@@ -23,6 +23,8 @@ class OutputFile final : public OutputSink {
     std::size_t stripe_record_count = 0;
     // Called with the number of records submitted so far.
     std::function<void(std::uint64_t)> report_progress;
+    // Unless it is zero, the file lies on tmpfs, and so many threads allocate huge pages for it.
+    std::size_t huge_page_thread_count = 0;
   };
 
   // `disk` must outlive the object, and its directory must be the one that holds options.path. A buffer of `stripes`

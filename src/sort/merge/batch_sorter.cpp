@@ -2,17 +2,11 @@
 
 namespace pipesort::sort {
 
-BatchReport BatchSorter::sort_batch(std::span<const Bytes> pages, const std::stop_token& stop) {
+BatchReport BatchSorter::sort_batch(std::span<const Bytes> pages, BatchOrigin origin, const std::stop_token& stop) {
   const PageLayout& layout = context_.layout;
-  for (const Bytes page : pages) {
-    if (page.size() % layout.tagged_size != 0) {
-      throw InvalidInputError("batch page size={} is not a multiple of tagged_size={}", page.size(),
-                              layout.tagged_size);
-    }
-    sorter_.add(page);
-  }
+  for (const Bytes page : pages) sorter_.add(page);
   RecordPointers records = sorter_.sort();
-  if (!records.empty() && limit_.get().admits(records.front())) {
+  if (origin == BatchOrigin::kInput && !records.empty() && limit_.get().admits(records.front())) {
     throw ProofError("the record with ordinal={} has arrived after its step was complete",
                      record::load_ordinal(records.front() + context_.format.get_record_size()));
   }
@@ -21,7 +15,7 @@ BatchReport BatchSorter::sort_batch(std::span<const Bytes> pages, const std::sto
   while (!records.empty()) {
     const std::size_t count = std::min(records.size(), context_.batch_page_count * layout.records_per_page);
     const Stopwatch stopwatch;
-    free_pages_ = spiller_.acquire_pages(count, stop);
+    free_pages_ = spiller_.acquire_pages(count, origin, stop);
     report.memory_wait_seconds += stopwatch.get_seconds();
     if (free_pages_.empty()) break;
     builder_.append(records.first(count), *this);

@@ -24,7 +24,7 @@ class BatchSorter final : private BlockSink {
         builder_(context, context.thread_count) {}
 
   // Implements RunStore::add_batch(). The sorter must not be used again after an exception.
-  BatchReport sort_batch(std::span<const Bytes> pages, const std::stop_token& stop);
+  BatchReport sort_batch(std::span<const Bytes> pages, BatchOrigin origin, const std::stop_token& stop);
 
  private:
   Buffer acquire_page(const std::byte* first_record) override;

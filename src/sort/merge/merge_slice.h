@@ -6,13 +6,42 @@
 
 #include "sort/merge/packed_sorter.h"
 #include "sort/merge/sorted_records.h"
+#include "sort/runs/resident_buckets.h"
 #include "sort/runs/sort_context.h"
 
 namespace pipesort::sort {
 
 // The records of all runs in one key range, as RunMerger::cut_slice() finds them. Not thread-safe, but the slices of
 // one merger may be used on different threads, and released in any order.
-class MergeSlice {
+class SliceRecords {
+ public:
+  std::size_t get_record_count() const { return record_count_; }
+
+  // Frees the pages that the slice has used up, as soon as all earlier slices have been released too.
+  void release_pages() {
+    if (used_pages_) ++*release_barrier_;
+    used_pages_.reset();
+  }
+
+ private:
+  friend class MergeSlice;
+  friend class RunMerger;
+
+  struct UsedPages {
+    std::vector<Buffer> pages;
+    // The pages of the next slice may also hold records of this one.
+    std::shared_ptr<UsedPages> next;
+  };
+
+  std::vector<Bytes> raw_ranges_;
+  std::vector<PackedRange> packed_ranges_;
+  std::size_t record_count_ = 0;
+  std::shared_ptr<UsedPages> used_pages_;
+  std::atomic<std::uint64_t>* release_barrier_ = nullptr;
+};
+
+// A slice with the memory to sort it. Not thread-safe.
+class MergeSlice : public SliceRecords {
  public:
   // `context` must outlive the slice. Slices that exist at the same time need different thread indexes.
   MergeSlice(const SortContext& context, std::size_t thread_index)
@@ -21,7 +50,15 @@ class MergeSlice {
         sorter_(context.format),
         packed_sorter_(packing_, buffer_, sorter_) {}
 
-  std::size_t get_record_count() const { return record_count_; }
+  // The previous pages must have been released.
+  void assign_records(SliceRecords records) { SliceRecords::operator=(std::move(records)); }
+
+  // Replaces the slice by one of the sealed `buckets`.
+  void assign_bucket(const ResidentBuckets& buckets, std::size_t bucket_index) {
+    raw_ranges_.clear();
+    buckets.list_records(bucket_index, raw_ranges_);
+    record_count_ = buckets.get_record_count(bucket_index);
+  }
 
   // Returns the records in order. They are valid until release_pages() or the next cut. Throws ProofError if two have
   // the same sort key.
@@ -41,30 +78,11 @@ class MergeSlice {
     return sorter_.sort();
   }
 
-  // Frees the pages that the slice has used up, as soon as all earlier slices have been released too.
-  void release_pages() {
-    if (used_pages_) ++*release_barrier_;
-    used_pages_.reset();
-  }
-
  private:
-  friend class RunMerger;
-
-  struct UsedPages {
-    std::vector<Buffer> pages;
-    // The pages of the next slice may also hold records of this one.
-    std::shared_ptr<UsedPages> next;
-  };
-
   const RecordPacking& packing_;
   const MutableBytes buffer_;
   RecordSorter sorter_;
   PackedSorter packed_sorter_;
-  std::vector<Bytes> raw_ranges_;
-  std::vector<PackedRange> packed_ranges_;
-  std::size_t record_count_ = 0;
-  std::shared_ptr<UsedPages> used_pages_;
-  std::atomic<std::uint64_t>* release_barrier_ = nullptr;
 };
 
 }  // namespace pipesort::sort

@@ -38,16 +38,14 @@ std::optional<MergeLimit> ParallelMerge::merge_below(const MergeLimit& limit, co
     report_.merge_seconds += stopwatch.get_seconds();
   });
   if (!has_merger) return std::nullopt;
-  spiller_.report_merge_progress(prefetcher->get_held_page_count());
   {
     const MutexLock lock(cut_mutex_);
     has_ended_ = false;
   }
-  for (std::size_t index = 0; index < context_.merge_thread_count; ++index) {
-    threads.spawn(
-        "merge", std::bind_front(&ParallelMerge::merge_slices, this, std::ref(*merger), std::cref(*prefetcher), index));
-  }
-  threads.join();
+  merge_on_threads(threads, [&](MergeSlice& slice) {
+    spiller_.report_merge_progress(prefetcher->get_held_page_count());
+    return take_cut_slice(*merger, slice, threads.get_stop_token());
+  });
   report_.read_wait_seconds += prefetcher->get_wait_seconds();
   report_.merge_seconds -= prefetcher->get_wait_seconds();
   if (merger->is_finished()) {
@@ -56,6 +54,29 @@ std::optional<MergeLimit> ParallelMerge::merge_below(const MergeLimit& limit, co
   }
   if (merger->get_last_bound().empty()) return std::nullopt;
   return end_output_at(merger->get_last_bound().data());
+}
+
+std::optional<MergeLimit> ParallelMerge::merge_buckets(const ResidentBuckets& buckets, const std::stop_token& stop) {
+  std::size_t bucket_count = 0;
+  ThreadGroup threads(stop);
+  merge_on_threads(threads, [&](MergeSlice& slice) -> std::optional<SlicePosition> {
+    throw_if_cancelled(threads.get_stop_token());
+    MutexLock lock(cut_mutex_);
+    if (bucket_count == buckets.get_bucket_count() || interruption_.stop_requested()) return std::nullopt;
+    const std::size_t index = bucket_count++;
+    const SlicePosition position = advance_position(buckets.get_record_count(index));
+    lock.unlock();
+    slice.assign_bucket(buckets, index);
+    return position;
+  });
+  if (bucket_count == buckets.get_bucket_count()) return MergeLimit::make_infinite(context_.format);
+  return MergeLimit(context_.format, buckets.get_lower_bound(bucket_count));
+}
+
+void ParallelMerge::merge_on_threads(ThreadGroup& threads, const SliceSource& take_slice) {
+  for (std::size_t index = 0; index < context_.merge_thread_count; ++index)
+    threads.spawn("merge", std::bind_front(&ParallelMerge::merge_slices, this, take_slice, index));
+  threads.join();
 }
 
 // Returns false if the merge was interrupted.
@@ -96,12 +117,11 @@ OutputSummary ParallelMerge::finish_range(const MergeLimit& limit, const std::st
   return output;
 }
 
-void ParallelMerge::merge_slices(RunMerger& merger, const Prefetcher& prefetcher, std::size_t thread_index,
-                                 const std::stop_token& stop) {
+void ParallelMerge::merge_slices(const SliceSource& take_slice, std::size_t thread_index, const std::stop_token& stop) {
   MergeSlice slice(context_, thread_index);
   OutputTimes times;
   double sort_seconds = 0;
-  while (const std::optional<SlicePosition> position = cut_slice(merger, slice)) {
+  while (const std::optional<SlicePosition> position = take_slice(slice)) {
     const Stopwatch stopwatch;
     if (unique_filter_) {
       UniqueFilter::Selection selection = unique_filter_->select(slice.sort_tagged());
@@ -113,7 +133,6 @@ void ParallelMerge::merge_slices(RunMerger& merger, const Prefetcher& prefetcher
       writer_->write(position->first_record_index, records, times, stop);
     }
     slice.release_pages();
-    spiller_.report_merge_progress(prefetcher.get_held_page_count());
   }
   const MutexLock lock(cut_mutex_);
   report_.merge_seconds += sort_seconds + times.copy_seconds;
@@ -121,17 +140,40 @@ void ParallelMerge::merge_slices(RunMerger& merger, const Prefetcher& prefetcher
   report_.sink_wait_seconds += times.sink_wait_seconds;
 }
 
-// Returns nothing at the end.
-std::optional<ParallelMerge::SlicePosition> ParallelMerge::cut_slice(RunMerger& merger, MergeSlice& slice) {
-  const MutexLock lock(cut_mutex_);
-  // The flag stays set after an exception, which keeps the other threads out of the merger.
-  if (std::exchange(has_ended_, true)) return std::nullopt;
+// Returns nothing at the end. A thread goes on cutting while the others take its slices, because a change of the thread
+// costs a wake-up, and moves the merger's state to another CPU cache.
+std::optional<ParallelMerge::SlicePosition> ParallelMerge::take_cut_slice(RunMerger& merger, MergeSlice& slice,
+                                                                          const std::stop_token& stop) {
+  const std::size_t max_count = std::max<std::size_t>(context_.merge_thread_count / 2, 1);
+  MutexLock lock(cut_mutex_);
+  wait_until(slice_cut_, lock, stop, [&]() REQUIRES(cut_mutex_) { return !cut_slices_.empty() || !is_cutting_; });
+  if (!is_cutting_ && cut_slices_.size() <= max_count / 2) {
+    // The flag stays set after an exception, which keeps the other threads out of the merger.
+    is_cutting_ = true;
+    while (!has_ended_ && cut_slices_.size() < max_count) cut_slice(lock, merger);
+    is_cutting_ = false;
+    slice_cut_.notify_all();
+  }
+  if (cut_slices_.empty()) return std::nullopt;
+  slice.assign_records(std::move(cut_slices_.front()));
+  cut_slices_.pop_front();
+  return advance_position(slice.get_record_count());
+}
+
+void ParallelMerge::cut_slice(MutexLock& lock, RunMerger& merger) {
   const Stopwatch stopwatch;
-  if (!try_read_runs([&] { merger.cut_slice(slice); })) return std::nullopt;
+  SliceRecords records;
+  const bool is_cut = run_unlocked(lock, [&] { return try_read_runs([&] { merger.cut_slice(records); }); });
+  has_ended_ = !is_cut || merger.is_finished();
+  if (!is_cut) return;
   report_.merge_seconds += stopwatch.get_seconds();
-  has_ended_ = merger.is_finished();
+  cut_slices_.push_back(std::move(records));
+  slice_cut_.notify_one();
+}
+
+ParallelMerge::SlicePosition ParallelMerge::advance_position(std::size_t record_count) {
   return std::exchange(next_position_,
-                       {next_position_.slice_index + 1, next_position_.first_record_index + slice.get_record_count()});
+                       {next_position_.slice_index + 1, next_position_.first_record_index + record_count});
 }
 
 // Returns the output index of a slice's first selected record. It is known once all earlier slices have been filtered.

@@ -3,9 +3,12 @@
 #include "sort/merge/batch_sorter.h"
 #include "sort/merge/parallel_merge.h"
 #include "util/concurrency/mutex.h"
+#include "util/concurrency/parallel.h"
 
 namespace pipesort::sort {
 namespace {
+
+constexpr std::size_t kDistributedBatchBytes = 2 * kMiB;
 
 pb::StageTime make_stage_time(const std::string& stage, double busy_seconds) {
   pb::StageTime time;
@@ -52,17 +55,31 @@ class RunStore::Implementation {
   Implementation(const record::SortKeyFormat& format, const std::shared_ptr<MemoryArena>& arena, io::DiskSet& disks,
                  const RunStoreSettings& settings, const std::stop_token& stop)
       : context_(format, arena, disks, settings, stop),
+        batch_bytes_(settings.batch_bytes),
+        buckets_(context_, settings.may_use_buckets),
         spiller_(context_),
         limit_(context_.format, std::bind_front(&Spiller::report_merge_waiting, &spiller_)) {}
 
   void add_batch(std::span<const Bytes> pages, const std::stop_token& stop) {
+    for (const Bytes page : pages) {
+      if (page.size() % context_.layout.tagged_size == 0) continue;
+      throw InvalidInputError("batch page size={} is not a multiple of tagged_size={}", page.size(),
+                              context_.layout.tagged_size);
+    }
     const Stopwatch stopwatch;
-    std::unique_ptr<BatchSorter> sorter = take_idle_sorter();
-    const BatchReport report = sorter->sort_batch(pages, stop);
+    // Only the sorter checks the records against the limit.
+    if (limit_.get().is_above(MergeLimit(context_.format, {})) || !buckets_.try_add_batch(pages, stop)) {
+      drain_buckets(stop);
+      sort_batch(pages, BatchOrigin::kInput, stop);
+    }
     const MutexLock lock(mutex_);
-    idle_sorters_.push_back(std::move(sorter));
-    batch_totals_.memory_wait_seconds += report.memory_wait_seconds;
     batch_seconds_ += stopwatch.get_seconds();
+  }
+
+  bool try_add_to_buckets(Bytes page) { return buckets_.try_add_page(page); }
+
+  std::size_t get_preferred_batch_bytes() const {
+    return buckets_.is_distributing() ? std::min(batch_bytes_, kDistributedBatchBytes) : batch_bytes_;
   }
 
   void set_expected_record_count(std::uint64_t record_count, std::uint64_t early_spill_record_count) {
@@ -128,13 +145,35 @@ class RunStore::Implementation {
       while (end.is_above(reached) && !interruption_.stop_requested()) {
         const std::optional<MergeLimit> limit = limit_.wait_until_above(reached, stop);
         if (!limit) break;
-        reached = merge.merge_below(limit->is_above(end) ? end : *limit, stop).value_or(reached);
+        reached = merge_below(merge, limit->is_above(end) ? end : *limit, stop).value_or(reached);
       }
       result.outputs.push_back(merge.finish_range(reached, stop));
       if (end.is_above(reached)) break;
     }
     if (!reached.is_infinite()) result.cut = reached.get_sort_key();
     return result;
+  }
+
+  std::optional<MergeLimit> merge_below(ParallelMerge& merge, const MergeLimit& limit, const std::stop_token& stop) {
+    if (limit.is_infinite() && buckets_.try_seal(stop)) return merge.merge_buckets(buckets_, stop);
+    run_in_parallel(
+        buckets_.get_lane_count(), context_.thread_count,
+        [this](std::size_t /*index*/, const std::stop_token& thread_stop) { drain_buckets(thread_stop); }, stop);
+    // Buckets without a lane must be closed too.
+    drain_buckets(stop);
+    return merge.merge_below(limit, stop);
+  }
+
+  void drain_buckets(const std::stop_token& stop) {
+    buckets_.drain([&](std::span<const Bytes> pages) { sort_batch(pages, BatchOrigin::kBuckets, stop); }, stop);
+  }
+
+  void sort_batch(std::span<const Bytes> pages, BatchOrigin origin, const std::stop_token& stop) {
+    std::unique_ptr<BatchSorter> sorter = take_idle_sorter();
+    const BatchReport report = sorter->sort_batch(pages, origin, stop);
+    const MutexLock lock(mutex_);
+    idle_sorters_.push_back(std::move(sorter));
+    batch_totals_.memory_wait_seconds += report.memory_wait_seconds;
   }
 
   std::unique_ptr<BatchSorter> take_idle_sorter() {
@@ -156,6 +195,8 @@ class RunStore::Implementation {
   }
 
   const SortContext context_;
+  const std::size_t batch_bytes_;
+  ResidentBuckets buckets_;
   Spiller spiller_;
   SharedMergeLimit limit_;
   std::stop_source interruption_;
@@ -175,6 +216,10 @@ RunStore::~RunStore() = default;
 void RunStore::add_batch(std::span<const Bytes> pages, const std::stop_token& stop) {
   implementation_->add_batch(pages, stop);
 }
+
+bool RunStore::try_add_to_buckets(Bytes page) { return implementation_->try_add_to_buckets(page); }
+
+std::size_t RunStore::get_preferred_batch_bytes() const { return implementation_->get_preferred_batch_bytes(); }
 
 MergeResult RunStore::merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop,
                             const MergeOptions& options) {

@@ -63,7 +63,7 @@ std::uint64_t estimate_record_capacity(const record::SortKeyFormat& format, cons
 // An external sort of tagged records by sort key, whose merge can run while batches still arrive. Batches are sorted on
 // arrival and stay in memory. Background threads write them to anonymous files only as fast as new batches need their
 // pages, unless an early spill is requested, and once the merge has started, only while that waits at its limit.
-// Thread-safe.
+// Records that fit in memory may be held in ResidentBuckets instead of runs. Thread-safe.
 class RunStore {
  public:
   // Waits until `arena` has settings.memory_bytes free. `disks` must outlive the store.
@@ -76,6 +76,14 @@ class RunStore {
   // call. Blocks only for memory. Throws CancelledError, ProofError for a record that is repeated or below the merge
   // limit, or the error of a failed spill or merge.
   void add_batch(std::span<const Bytes> pages, const std::stop_token& stop);
+
+  // Like add_batch() for one page of any size, if the store is filling buckets and that needs no wait. Otherwise
+  // returns false. The records must not be below the merge limit.
+  bool try_add_to_buckets(Bytes page);
+
+  // Returns the size that the next batch should have, at most settings.batch_bytes. Buckets need no long runs, and a
+  // small batch is still in the CPU cache.
+  std::size_t get_preferred_batch_bytes() const;
 
   // Replaces the estimate of all records that are added before merge() starts, those already added included. It is
   // initially that of settings.expected_bytes. An error costs time only. The store spills `early_spill_record_count` of

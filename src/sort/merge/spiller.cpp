@@ -58,14 +58,14 @@ Spiller::Spiller(const SortContext& context)
 
 Spiller::~Spiller() { finish(); }
 
-std::vector<Buffer> Spiller::acquire_pages(std::size_t record_count, const std::stop_token& stop) {
+std::vector<Buffer> Spiller::acquire_pages(std::size_t record_count, BatchOrigin origin, const std::stop_token& stop) {
   const std::size_t page_count = divide_rounding_up(record_count, context_.layout.records_per_page);
   MutexLock lock(monitor_->mutex);
   throw_if_cancelled(stop);
   // All pages are taken at once, so that no two callers can each hold a part of what they need.
   std::vector<Buffer> pages;
   const auto try_acquire = [&]() REQUIRES(monitor_->mutex) {
-    if (monitor_->error || is_input_closed_) return true;
+    if (monitor_->error || is_finished_ || (is_input_closed_ && origin == BatchOrigin::kInput)) return true;
     pages = context_.pool->try_acquire_many(page_count, make_policy().count_reserved_pages());
     return !pages.empty();
   };

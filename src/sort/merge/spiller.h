@@ -16,6 +16,12 @@ struct SpillStatistics {
   double busy_seconds = 0;
 };
 
+enum class BatchOrigin : std::uint8_t {
+  kInput,
+  // The store has accepted the records earlier, so neither the merge limit nor the end of the input applies to them.
+  kBuckets,
+};
+
 // Runs that the final merge has borrowed, and the budget for reading those on disk.
 struct BorrowedRuns {
   RunSet runs;
@@ -32,9 +38,9 @@ class Spiller {
   ~Spiller();
 
   // Waits for the pages of `record_count` raw records, at most StoreGeometry::batch_page_count. The caller must then
-  // call add_run() without blocking. Returns no pages after close_input(). Throws CancelledError, or the error of a
-  // failed spill or merge.
-  std::vector<Buffer> acquire_pages(std::size_t record_count, const std::stop_token& stop);
+  // call add_run() without blocking. Returns no pages for input after close_input(). Throws CancelledError, or the
+  // error of a failed spill or merge.
+  std::vector<Buffer> acquire_pages(std::size_t record_count, BatchOrigin origin, const std::stop_token& stop);
   // `run` has `record_count` records, and may be empty.
   void add_run(MemoryRun run, std::size_t record_count);
   void close_input();

@@ -11,19 +11,16 @@ namespace {
 
 // Searches that run side by side, so that their loads overlap.
 constexpr std::size_t kLaneCount = 8;
-constexpr std::uint32_t kNeedsSearch = RangeTable::kNoMember - 1;
-// Few evenly spread keys then share a cell with a bound, and the cells still fit in the CPU cache.
-constexpr std::size_t kCellsPerBound = 128;
-constexpr std::size_t kMaxCellCount = 32 * kKiB;
+// Few evenly spread bounds then share a cell, and the cells still fit in the CPU cache.
+constexpr std::size_t kCellsPerBound = 4;
+constexpr std::size_t kMinCellCount = 1024;
+// A longer common prefix leaves too few bits of the first 8 bytes.
+constexpr int kMaxFieldCommonBitCount = 24;
 
 Uint128 load_bound_window(const std::string& bound, std::size_t start) {
   std::array<char, sizeof(Uint128)> window{};
   bound.copy(window.data(), window.size(), start);
   return record::SortKeyFormat::load_big_endian(reinterpret_cast<const std::byte*>(window.data()));
-}
-
-std::uint64_t load_bound_word(const std::string& bound) {
-  return static_cast<std::uint64_t>(load_bound_window(bound, 0) >> 64);
 }
 
 // Returns, for each key, the number of `bounds` that do not exceed it. bounds.size() is a power of two minus one.
@@ -66,23 +63,59 @@ RangeTable::RangeTable(record::SortKeyFormat format, const KeyRangeMessages& ran
     max_bound_size_ = std::max(max_bound_size_, bound.size());
   }
   windows_.resize(std::bit_ceil(bounds_.size() + 1) - 1, ~Uint128{0});
-  if (!bounds_.empty() && format_.get_fields().front().get_plain_length() >= sizeof(std::uint64_t)) build_cells();
+  if (bounds_.size() == 1 || (!bounds_.empty() && shared_prefix_.size() < sizeof(Uint128))) build_cells();
 }
 
 void RangeTable::build_cells() {
-  const std::uint64_t first_word = load_bound_word(bounds_.front());
-  const std::uint64_t last_word = load_bound_word(bounds_.back());
-  const std::size_t cell_count = std::min(kCellsPerBound * bounds_.size(), kMaxCellCount);
-  // At least 1, so that last_value cannot overflow.
-  grid_.shift = std::max<int>(1, std::bit_width((last_word - first_word) / cell_count));
-  grid_.first_value = std::max<std::uint64_t>(first_word >> grid_.shift, 1) - 1;
-  grid_.last_value = (last_word >> grid_.shift) + 1;
-  for (std::size_t bucket = 0; bucket < bounds_.size(); ++bucket) {
-    const std::size_t cell_index = grid_.find_cell(load_bound_word(bounds_[bucket]));
-    cell_member_indexes_.resize(cell_index + 1, bucket_member_indexes_[bucket]);
-    cell_member_indexes_.back() = kNeedsSearch;
+  const Uint128 first_window = load_bound_window(bounds_.front(), 0);
+  const Uint128 differing_bits = first_window ^ load_bound_window(bounds_.back(), 0);
+  const int common_bit_count = differing_bits == 0 ? 0 : std::min(record::count_leading_zeros(differing_bits), 64);
+  has_field_words_ = format_.get_fields().front().get_word_length() >= sizeof(std::uint64_t) &&
+                     common_bit_count <= kMaxFieldCommonBitCount;
+  if (!has_field_words_) {
+    const Uint128 suffix_mask = ~Uint128{0} >> common_bit_count;
+    word_map_ = {common_bit_count, first_window & ~suffix_mask, first_window | suffix_mask};
   }
-  cell_member_indexes_.push_back(bucket_member_indexes_.back());
+  bound_words_ = {0};
+  for (const std::string& bound : bounds_) bound_words_.push_back(word_map_.get_word(load_bound_window(bound, 0)));
+
+  const std::size_t cell_count = std::max(kCellsPerBound * bounds_.size(), kMinCellCount);
+  // At least 1, so that last_value cannot overflow.
+  grid_.shift = std::max<int>(1, std::bit_width((bound_words_.back() - bound_words_[1]) / cell_count));
+  grid_.first_value = std::max<std::uint64_t>(bound_words_[1] >> grid_.shift, 1) - 1;
+  grid_.last_value = (bound_words_.back() >> grid_.shift) + 1;
+  for (std::uint32_t bucket = 0; bucket < bounds_.size(); ++bucket) {
+    cell_buckets_.resize(grid_.find_cell(bound_words_[bucket + 1]) + 1, bucket);
+    first_search_step_ = std::max(first_search_step_, std::bit_floor(bucket + 1 - cell_buckets_.back()));
+  }
+  cell_buckets_.push_back(bounds_.size());
+  bound_words_.resize(bound_words_.size() + std::size_t{2} * first_search_step_, UINT64_MAX);
+}
+
+// Each step is a loop over all words, so that the loads of their searches overlap.
+std::size_t RangeTable::search_words(std::span<const std::uint64_t> words, std::span<std::uint32_t> member_indexes,
+                                     std::uint32_t* tied_indexes) const {
+  // Local copies, which the stores cannot alias.
+  const CellGrid grid = grid_;
+  const std::uint32_t* const cell_buckets = cell_buckets_.data();
+  const std::uint64_t* const bound_words = bound_words_.data();
+  const std::uint32_t* const bucket_member_indexes = bucket_member_indexes_.data();
+  const auto last_bucket = static_cast<std::uint32_t>(bounds_.size());
+  const std::span buckets = member_indexes;
+  for (std::size_t index = 0; index < words.size(); ++index)
+    buckets[index] = cell_buckets[grid.find_cell(words[index])];
+  for (std::uint32_t step = first_search_step_; step > 0; step /= 2) {
+    for (std::size_t index = 0; index < words.size(); ++index)
+      buckets[index] += step & -static_cast<std::uint32_t>(words[index] >= bound_words[buckets[index] + step]);
+  }
+  std::size_t tied_count = 0;
+  for (std::uint32_t index = 0; index < words.size(); ++index) {
+    const std::uint32_t bucket = std::min(buckets[index], last_bucket);
+    member_indexes[index] = bucket_member_indexes[bucket];
+    tied_indexes[tied_count] = index;
+    tied_count += static_cast<std::size_t>(words[index] == bound_words[bucket]);
+  }
+  return tied_count;
 }
 
 void RangeTable::find_members(const std::byte* records, std::uint64_t first_ordinal,
@@ -108,20 +141,23 @@ void RangeTable::find_members(const std::byte* records, std::size_t stride, GetO
   }
   std::array<std::uint32_t, kMaxGroupRecordCount> searched_indexes;
   std::size_t search_count = 0;
-  if (cell_member_indexes_.empty()) {
+  if (cell_buckets_.empty()) {
     search_count = member_indexes.size();
     std::iota(searched_indexes.begin(), searched_indexes.begin() + search_count, 0);
   } else {
     // Local copies, which the stores cannot alias.
     const record::KeyField field = format_.get_fields().front();
-    const CellGrid grid = grid_;
-    for (std::size_t index = 0; index < member_indexes.size(); ++index) {
-      member_indexes[index] = cell_member_indexes_[grid.find_cell(field.load_word(records + index * stride, 0))];
+    const WordMap word_map = word_map_;
+    std::array<std::uint64_t, kMaxGroupRecordCount> storage;
+    const std::span words = std::span(storage).first(member_indexes.size());
+    if (has_field_words_) {
+      for (std::size_t index = 0; index < words.size(); ++index)
+        words[index] = field.load_word(records + index * stride, 0);
+    } else {
+      for (std::size_t index = 0; index < words.size(); ++index)
+        words[index] = word_map.get_word(format_.load_window(records + index * stride, get_ordinal(index)));
     }
-    for (std::uint32_t index = 0; index < member_indexes.size(); ++index) {
-      searched_indexes[search_count] = index;
-      search_count += static_cast<std::size_t>(member_indexes[index] == kNeedsSearch);
-    }
+    search_count = search_words(words, member_indexes, searched_indexes.data());
   }
   search_members(records, stride, get_ordinal, std::span(searched_indexes).first(search_count), member_indexes);
 }

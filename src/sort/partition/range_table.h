@@ -28,7 +28,20 @@ class RangeTable {
   const record::SortKeyFormat& get_format() const { return format_; }
 
  private:
-  // Divides the values of the first 8 key bytes into equal cells, from below the first bound to above the last.
+  // A sort key's *word* is 64 bits of it that tell the bounds apart. Words ascend with the sort keys, so they decide
+  // for each record whose word is not that of a bound.
+  struct WordMap {
+    std::uint64_t get_word(Uint128 window) const {
+      return static_cast<std::uint64_t>(std::clamp(window, min_window, max_window) << skipped_bit_count >> 64);
+    }
+
+    // These bits are the same in all windows from min_window to max_window.
+    int skipped_bit_count = 0;
+    Uint128 min_window = 0;
+    Uint128 max_window = ~Uint128{0};
+  };
+
+  // Divides the words into equal cells, from below the first bound to above the last.
   struct CellGrid {
     std::size_t find_cell(std::uint64_t word) const {
       return std::min(std::max(word >> shift, first_value), last_value) - first_value;
@@ -44,6 +57,10 @@ class RangeTable {
   template <typename GetOrdinal>
   void find_members(const std::byte* records, std::size_t stride, GetOrdinal get_ordinal,
                     std::span<std::uint32_t> member_indexes) const;
+  // Stores the member indexes that `words` decide, and in `tied_indexes` the indexes of the others. Returns their
+  // count.
+  std::size_t search_words(std::span<const std::uint64_t> words, std::span<std::uint32_t> member_indexes,
+                           std::uint32_t* tied_indexes) const;
   // Stores the member indexes of the records at `record_indexes`, by binary search among the bounds.
   template <typename GetOrdinal>
   void search_members(const std::byte* records, std::size_t stride, GetOrdinal get_ordinal,
@@ -60,9 +77,16 @@ class RangeTable {
   std::size_t max_bound_size_ = 0;
   // The 16 bytes of each bound after the shared prefix, padded with maximal values to a power of two minus one.
   std::vector<Uint128> windows_;
+  WordMap word_map_;
+  // The word is the start of the first field, which takes a fraction of the instructions to load.
+  bool has_field_words_ = false;
+  // Zero, the words of the bounds, and maximal values as far as a search can reach.
+  std::vector<std::uint64_t> bound_words_;
   CellGrid grid_;
-  // The range that contains the whole cell, or kNeedsSearch. Empty if the first key field is shorter than 8 bytes.
-  std::vector<std::uint32_t> cell_member_indexes_;
+  // The number of bounds in the preceding cells. Empty if the words tell no bounds apart.
+  std::vector<std::uint32_t> cell_buckets_;
+  // The first step of a binary search that covers the bounds of any cell.
+  std::uint32_t first_search_step_ = 0;
 };
 
 }  // namespace pipesort::sort

@@ -5,6 +5,7 @@ namespace {
 
 // The margin makes a second attempt at compressing a block rare.
 constexpr double kTargetPageFill = 0.985;
+constexpr std::size_t kUncompressedPoolDivisor = 4;
 
 }  // namespace
 
@@ -19,9 +20,16 @@ BlockBuilder::BlockBuilder(const SortContext& context, std::size_t builder_count
 
 void BlockBuilder::append(RecordPointers records, BlockSink& sink) {
   while (!records.empty()) {
-    const bool should_stage = !page_ && (staged_count_ > 0 || policy_.should_compress_block());
+    const bool should_stage =
+        !page_ && (staged_count_ > 0 || (may_overflow_memory() && policy_.should_compress_block()));
     records = records.subspan(should_stage ? stage_records(records, sink) : fill_page(records, sink));
   }
+}
+
+// Records of unknown total size, such as those that a filter keeps, are often few.
+bool BlockBuilder::may_overflow_memory() const {
+  return context_.compression != CompressionMode::kAuto || context_.expected_record_count > 0 ||
+         context_.pool->get_free_count() < context_.page_count - context_.page_count / kUncompressedPoolDivisor;
 }
 
 void BlockBuilder::flush(BlockSink& sink) {

@@ -33,6 +33,7 @@ class BlockBuilder {
 
  private:
   // These two return the number of `records` that they have taken.
+  bool may_overflow_memory() const;
   std::size_t fill_page(RecordPointers records, BlockSink& sink);
   std::size_t stage_records(RecordPointers records, BlockSink& sink);
   void emit_page(BlockSink& sink);

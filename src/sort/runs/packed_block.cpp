@@ -21,7 +21,7 @@ constexpr std::size_t kLookaheadBytes = 1536;
 std::size_t get_suffix_size(const RecordPacking& packing) { return packing.body_size - packing.field.offset; }
 
 std::uint64_t load_prefix(const RecordPacking& packing, const std::byte* record) {
-  return packing.field.load_word(record, 0) >> (64 - 8 * packing.prefix_size);
+  return packing.field.load_plain_word(record, 0) >> (64 - 8 * packing.prefix_size);
 }
 
 // Writes the record without its ordinal. `copy_suffix` copies the bytes that follow the prefix. Up to 6 bytes past the

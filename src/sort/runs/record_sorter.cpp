@@ -96,7 +96,7 @@ int RecordSorter::estimate_common_bit_count(const Group& group) const {
 int RecordSorter::encode_entries(const Group& group, int skipped_bit_count) {
   const record::KeyField field = format_.get_fields().front();
   const std::size_t depth = group.depth;
-  if (depth + sizeof(std::uint64_t) > field.get_plain_length() || skipped_bit_count > kMaxWordSkippedBitCount) {
+  if (depth + sizeof(std::uint64_t) > field.get_word_length() || skipped_bit_count > kMaxWordSkippedBitCount) {
     return encode_windows(group.entries, skipped_bit_count,
                           [this, depth](const std::byte* record) { return format_.load_tagged_window(record, depth); });
   }

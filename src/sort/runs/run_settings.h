@@ -41,6 +41,8 @@ struct RunStoreSettings {
   std::uint64_t expected_bytes = 0;
   // Records in the whole input, of which the store gets one key range. Only capacity estimates use it.
   std::uint64_t input_record_count = 0;
+  // Set it if the merge is expected to start after the last batch, and to have one key range. An error costs time only.
+  bool may_use_buckets = false;
 };
 
 // Returns the smallest RunStoreSettings::memory_bytes that works for `format`.

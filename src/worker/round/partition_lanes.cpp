@@ -23,7 +23,10 @@ std::span<PartitionLane> PartitionLanes::open(const std::stop_token& stop) {
   for (PartitionLane& lane : lanes_) {
     const MutexLock lock(lane.mutex);
     sort::Partitioner::AcquirePage acquire = std::bind_front(&PartitionLanes::acquire_page, this, stop);
-    sort::Partitioner::SendPage send = std::bind_front(&PartitionLanes::send_page, this);
+    sort::Partitioner::SendPage send = [this](std::uint32_t exchange_index, Buffer page) {
+      const bool is_own = round_.peer_indexes[exchange_index] == round_.spec.member_index();
+      if (!is_own || !round_.own_page_route.try_deliver(page.get_bytes())) send_page(exchange_index, std::move(page));
+    };
     if (round_.spec.kind() == pb::distribution_round) {
       sort::PieceFramer& framer = lane.framer.emplace(round_.format.get_tagged_size(), acquire, send);
       acquire = std::bind_front(&sort::PieceFramer::acquire_page, &framer);

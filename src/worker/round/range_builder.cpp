@@ -89,13 +89,21 @@ void RangeBuilder::discard_records(const std::stop_token& stop) {
 }
 
 RangeBuilder::Output RangeBuilder::sort_ranges(const std::stop_token& stop) {
-  const sort::RunStoreSettings settings = plan::make_run_store_settings(round_.settings, round_.shape);
+  plan_ = round_.state.read([](const RoundState& state) { return state.machine.get_update().reread(); });
+  sort::RunStoreSettings settings = plan::make_run_store_settings(round_.settings, round_.shape);
+  settings.may_use_buckets = plan_.step_count() == 0 && round_.state.read([](const RoundState& state) {
+    return state.machine.get_own_ranges().size() == 1;
+  });
   sort::RunStore store(round_.format, round_.context.storage.arena, *round_.context.disks, settings, stop);
   round_.has_run_store = true;
-  plan_ = round_.state.read([](const RoundState& state) { return state.machine.get_update().reread(); });
   planned_record_capacity_ = sort::estimate_record_capacity(round_.format, settings);
   update_expected_record_count(store);
 
+  const OwnPageRoute::Registration own_pages(round_.own_page_route, [&](Bytes records) {
+    if (!settings.may_use_buckets || !store.try_add_to_buckets(records)) return false;
+    count_received_records(records.size() / round_.format.get_tagged_size());
+    return true;
+  });
   std::optional<Output> output;
   // After a truncation the other threads wait for records that never come.
   std::stop_source merged;
@@ -151,7 +159,8 @@ void RangeBuilder::follow_progress(sort::RunStore& store, const std::stop_token&
 void RangeBuilder::receive_batches(sort::RunStore& store, const std::stop_token& stop) {
   while (true) {
     MutexLock lock(receive_mutex_);
-    std::vector<Buffer> pages = exchange_.receive(round_.settings.batch_page_count, stop);
+    std::vector<Buffer> pages =
+        exchange_.receive(divide_rounding_up(store.get_preferred_batch_bytes(), round_.settings.page_bytes), stop);
     if (pages.empty()) return;
     const std::uint64_t batch =
         round_.state.modify([&](RoundState& state) { return state.machine.start_batch(pages.size()); });

@@ -10,6 +10,7 @@
 #include "record/sort_key.h"
 #include "worker/round/holder.h"
 #include "worker/round/input_fetcher.h"
+#include "worker/round/own_page_route.h"
 #include "worker/round/round_input.h"
 #include "worker/round/round_state.h"
 #include "worker/task.h"
@@ -76,6 +77,7 @@ struct Round {
   std::optional<InputRebuilder> rebuilder;
   // Present once the task runs.
   std::optional<InputFetcher> fetcher;
+  OwnPageRoute own_page_route;
   SharedRoundState state;
 };
 
