@@ -19,13 +19,11 @@ from query_data import RECORD_TYPE, TENTH_CONDITION, write_payments
 SELECTIONS = {
     "sort": "* FROM input ORDER BY card",
     "keep_all": "* FROM input WHERE amount >= 0 ORDER BY card",
-    "erase": "* FROM input WHERE card NOT IN (FROM read_csv('keys.txt', header=false, all_varchar=true)) ORDER BY card",
+    "erase": "* FROM input WHERE card NOT IN (FROM read_csv('keys.txt', columns={key_columns})) ORDER BY card",
     "project": "card, amount FROM input ORDER BY card",
     "keep_tenth": f"* FROM input WHERE {TENTH_CONDITION} ORDER BY card",
     "totals": "merchant, sum(amount), count(*) FROM input GROUP BY 1 ORDER BY 1",
 }
-
-
 POLARS_CONVERSION = "import polars; polars.read_parquet('input.parquet').write_ipc('input.arrow')"
 POLARS_SORT = """
 import time, polars
@@ -41,10 +39,17 @@ def time_command(directory: Path, *arguments: object) -> tuple[float, str]:
     return round(time.monotonic() - start_seconds, 3), process.stdout
 
 
+def get_key_type(arguments: argparse.Namespace) -> str:
+    return "UBIGINT" if arguments.integer_columns else "VARCHAR"
+
+
 def convert_to_parquet(arguments: argparse.Namespace, directory: Path, layout: list[object]) -> None:
     time_command(directory, arguments.binary, "sort-file", "input.dat", "input.csv", *layout, "--key", "memo")
-    types = "{'card': 'VARCHAR', 'merchant': 'VARCHAR', 'amount': 'BIGINT', 'memo': 'VARCHAR'}"
-    rows = f"SELECT * REPLACE (unhex(memo) AS memo) FROM read_csv('input.csv', header=true, columns={types})"
+    key_type = get_key_type(arguments)
+    types = {"card": key_type, "merchant": key_type, "amount": "BIGINT", "memo": "VARCHAR"}
+    words = [f"('0x' || substr(memo, {1 + 16 * index}, 16))::UBIGINT AS memo_{index}" for index in range(8)]
+    memo = ", ".join(words) if arguments.integer_columns else "unhex(memo) AS memo"
+    rows = f"SELECT card, merchant, amount, {memo} FROM read_csv('input.csv', header=true, columns={types})"
     time_command(directory, arguments.duckdb, "-c", f"COPY ({rows}) TO 'input.parquet' (COMPRESSION uncompressed)")
     (directory / "input.csv").unlink()
 
@@ -52,7 +57,8 @@ def convert_to_parquet(arguments: argparse.Namespace, directory: Path, layout: l
 def time_duckdb(arguments: argparse.Namespace, directory: Path, name: str) -> float:
     script = f"SET threads = {arguments.threads}; SET memory_limit = '{arguments.memory}'; "
     script += "SET temp_directory = 'temporary'; CREATE VIEW input AS FROM 'input.parquet'; "
-    script += f"COPY (SELECT {SELECTIONS[name]}) TO 'output' (FORMAT parquet, COMPRESSION uncompressed)"
+    selection = SELECTIONS[name].format(key_columns={"card": get_key_type(arguments)})
+    script += f"COPY (SELECT {selection}) TO 'output' (FORMAT parquet, COMPRESSION uncompressed)"
     return time_command(directory, arguments.duckdb, "-c", script)[0]
 
 
@@ -75,6 +81,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build" / "pipesort")
     parser.add_argument("--duckdb", type=Path, help="its command-line program")
     parser.add_argument("--polars-python", type=Path, help="an interpreter that has Polars; needs --duckdb")
+    parser.add_argument("--integer-columns", action="store_true", help="the peers get all fields as 64-bit integers")
     parser.add_argument("--directory", type=Path, default=Path("/dev/shm"))
     arguments = parser.parse_args()
     if arguments.polars_python and not arguments.duckdb:

@@ -127,6 +127,27 @@ TEST(PartitionerTest, ClassifiesKeysOfAnyMagnitudeAndSpread) {
   }
 }
 
+TEST(PartitionerTest, ClassifiesIntegerKeysOfAnyTypeAndMagnitude) {
+  constexpr std::array kTypes{pb::KeyField::uint_le, pb::KeyField::int_le, pb::KeyField::int_be, pb::KeyField::uint_be};
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const record::KeyType type = kTypes.at(seed % kTypes.size());
+    const std::uint32_t length = seed % 3 == 0 ? 4 : 8;
+    const record::SortKeyFormat format(20, {{3, length, random() % 2 == 0, type}, {12, 3}});
+    const std::uint64_t shift = random() % 64;
+    const std::uint64_t first_key = random() % 2 == 0 ? 0 : -(random() >> shift);
+    std::vector<std::byte> records(std::size_t{600} * 20);
+    for (std::byte& value : records) value = std::byte(random());
+    for (std::size_t start = 0; start < records.size(); start += 20) {
+      std::uint64_t key = first_key + (random() >> shift);
+      if (!format.get_fields().front().is_little_endian_integer()) key = __builtin_bswap64(key << (64 - 8 * length));
+      if (random() % 200 != 0) std::memcpy(&records[start + 3], &key, length);
+    }
+    check_partitioning(format, records, random);
+  }
+}
+
 TEST(PartitionerTest, RefusesOverlappingRanges) {
   std::vector<pb::KeyRange> ranges(2);
   ranges[0].set_upper("b");
