@@ -8,6 +8,20 @@ namespace {
 
 constexpr std::size_t kBucketTestRecordCount = 60'000;
 
+// Interrupts the merge when it starts to write.
+class InterruptingSink : public CollectingSink {
+ public:
+  InterruptingSink(std::size_t record_size, RunStore& store) : CollectingSink(record_size, 500), store_(store) {}
+
+  Buffer acquire(const std::stop_token& stop) override {
+    store_.interrupt_merge();
+    return CollectingSink::acquire(stop);
+  }
+
+ private:
+  RunStore& store_;
+};
+
 class ResidentBucketsTest : public RunStoreTest {
  protected:
   // The keys are random bytes below `byte_value_count`.
@@ -158,7 +172,7 @@ TEST_F(ResidentBucketsTest, InterruptedMergeEndsBetweenTwoKeys) {
     add_records(tagged_, /*thread_count=*/3);
     ASSERT_TRUE(is_distributing());
     store_->finish_input();
-    ObservedSink sink(format_.get_record_size(), 500, [&](std::size_t /*count*/) { store_->interrupt_merge(); });
+    InterruptingSink sink(format_.get_record_size(), *store_);
     const MergeResult result = store_->merge(sink, 0, {}, {.unique = mode});
     ASSERT_EQ(result.cut.value_or("").size(), format_.get_key_size());
 

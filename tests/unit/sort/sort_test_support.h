@@ -100,19 +100,4 @@ class CollectingSink : public OutputSink {
   std::atomic<std::size_t> submitted_stripe_count_ = 0;
 };
 
-// Calls `on_stripe` with the number of each submitted stripe.
-class ObservedSink : public CollectingSink {
- public:
-  ObservedSink(std::size_t record_size, std::size_t stripe_record_count, std::function<void(std::size_t)> on_stripe)
-      : CollectingSink(record_size, stripe_record_count), on_stripe_(std::move(on_stripe)) {}
-
-  void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& stop) override {
-    CollectingSink::submit(std::move(stripe), block_crcs, stop);
-    on_stripe_(get_submitted_stripe_count());
-  }
-
- private:
-  const std::function<void(std::size_t)> on_stripe_;
-};
-
 }  // namespace pipesort::sort
