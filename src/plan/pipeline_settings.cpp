@@ -66,6 +66,8 @@ constexpr double kCompressingSortRate = 100e6;
 constexpr double kMergeRate = 700e6;
 // It also decodes runs, and one of the threads is always compressing a stripe.
 constexpr double kDecodingMergeRate = 200e6;
+// Of all disks together. It occupies more than eight threads.
+constexpr double kMinCpuLimitedRate = 4e9;
 // At higher ratios, more threads would only take memory.
 constexpr double kMaxThreadCompressionRatio = 4;
 
@@ -224,12 +226,16 @@ void choose_threads(const pb::NodeHardware& hardware, const DiskSummary& disks, 
   const bool is_compressed = shape.compression_ratio >= record::kMinPageRatio;
   const double partition_rate = is_compressed ? kCompressingPartitionRate : kPartitionRate;
   const double sort_rate = is_compressed ? kCompressingSortRate : kSortRate;
-  // Each further thread takes memory from retained runs.
-  const std::size_t max_thread_count = std::min<std::size_t>(hardware.thread_count(), arena_bytes / (64 * kMiB));
-  settings.partition_thread_count = choose_thread_count(record_rate, partition_rate, max_thread_count / 2);
+  // Each further thread takes memory from retained runs, which matters little if the disks outrun the threads.
+  const bool is_cpu_limited = disks.total_rate > kMinCpuLimitedRate;
+  const std::size_t max_thread_count =
+      std::min<std::size_t>(hardware.thread_count(), arena_bytes / ((is_cpu_limited ? 48 : 64) * kMiB));
+  // Partition threads also put the member's own records into buckets, and merge threads then do most of the sorting.
+  const std::size_t max_stage_count = is_cpu_limited && max_thread_count >= 4 ? max_thread_count : max_thread_count / 2;
+  settings.partition_thread_count = choose_thread_count(record_rate, partition_rate, max_stage_count);
   settings.sort_thread_count = choose_thread_count(record_rate, sort_rate, max_thread_count);
   settings.merge_thread_count =
-      choose_thread_count(record_rate, is_compressed ? kDecodingMergeRate : kMergeRate, max_thread_count / 2);
+      choose_thread_count(record_rate, is_compressed ? kDecodingMergeRate : kMergeRate, max_stage_count);
   // Each partition thread holds a chunk, and the disks' own buffers suffice for two.
   settings.chunk_buffers_per_disk += subtract_saturating(settings.partition_thread_count, 2) / disks.count;
 }

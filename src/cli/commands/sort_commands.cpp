@@ -20,8 +20,6 @@
 namespace pipesort::cli {
 namespace {
 
-constexpr std::size_t kMaxDefaultThreadCount = 8;
-
 void add_key_option(Command command, record::KeyFieldMessages& key, const std::string& default_key = "0:10") {
   command
       .add_option("--key", "FIELD[:desc]",
@@ -202,7 +200,7 @@ void add_sort_file_command(Context& context, Command root) {
   context.add_output_options(command);
   const auto arguments = std::make_shared<SortFileArguments>();
   sort::FileSortOptions& options = arguments->options;
-  options.thread_count = std::min(get_cpu_count(), kMaxDefaultThreadCount);
+  options.thread_count = get_cpu_count();
   command
       .add_option("PATH", "",
                   "INPUT... OUTPUT: files, pipes or - for stdin, in input order, and the result, which appears "
@@ -224,8 +222,8 @@ void add_sort_file_command(Context& context, Command root) {
   add_sort_filter_options(command, arguments->filter);
   command.add_option("--memory", "SIZE", "Limit for the whole process (default: 256MiB)", options.memory_bytes,
                      parse_size);
-  command.add_option("--threads", "T", "Sorting threads (default: one per CPU, up to 8)", options.thread_count,
-                     parse_thread_count);
+  command.add_option("--threads", "T", "Sorting threads (default: one per CPU, as far as the memory allows)",
+                     options.thread_count, parse_thread_count);
   command
       .add_option(
           "--temp-directory", "DIR",
