@@ -30,6 +30,48 @@ KeyRange::KeyRange(const pb::DatasetHeader& header, const KeyQuery& query)
   }
   includes_end_ = query.to_key.empty() && query.to_values.empty();
   if (!includes_end_) validate_order(query.to_key.empty() ? "--to precedes --from" : "--to-key precedes --from-key");
+  if (!query.is_hex) add_open_paddings(query.equal_values);
+}
+
+void KeyRange::add_open_paddings(const std::vector<std::string>& equal_values) {
+  for (std::size_t index = 0; index < equal_values.size(); ++index) {
+    if (!get_fields()[index].is_text()) continue;
+    std::string& start = start_[index].content;
+    // Zero for a value of only blanks.
+    const std::size_t offset = start.find_last_not_of(parser_.get_blank()) + 1;
+    const std::size_t size = start.size() - offset;
+    if (size == 0) continue;
+    open_paddings_.push_back({index, offset});
+    const auto [first_byte, last_byte] = list_padding_bytes(index);
+    start.replace(offset, size, size, first_byte);
+    end_[index].content.replace(offset, size, size, last_byte);
+  }
+}
+
+std::array<char, 2> KeyRange::list_padding_bytes(std::size_t field_index) const {
+  const char blank = parser_.get_blank();
+  return get_fields()[field_index].descending ? std::array{blank, '\0'} : std::array{'\0', blank};
+}
+
+KeyRange KeyRange::extend_padding(std::string_view bytes) const {
+  KeyRange range = *this;
+  auto& [field_index, offset] = range.open_paddings_.front();
+  for (Bound* bound : {&range.start_, &range.end_}) (*bound)[field_index].content.replace(offset, bytes.size(), bytes);
+  offset += bytes.size();
+  if (offset == get_fields()[field_index].length) range.open_paddings_.erase(range.open_paddings_.begin());
+  return range;
+}
+
+std::vector<KeyRange> KeyRange::narrow_padding(std::string_view first_key, std::string_view last_key) const {
+  const auto [field_index, offset] = open_paddings_.front();
+  std::size_t key_offset = offset;
+  for (const record::KeyField& field : std::span(get_fields()).first(field_index)) key_offset += field.length;
+  const std::string_view first = first_key.substr(key_offset, get_fields()[field_index].length - offset);
+  const std::string_view common(first.begin(), std::ranges::mismatch(first, last_key.substr(key_offset)).in1);
+  const std::array<char, 2> bytes = list_padding_bytes(field_index);
+  if (common.find_first_not_of(bytes.data(), 0, bytes.size()) != std::string_view::npos) return {};
+  if (common.size() == first.size()) return {extend_padding(common)};
+  return {extend_padding(std::string(common) + bytes[0]), extend_padding(std::string(common) + bytes[1])};
 }
 
 std::size_t KeyRange::get_next_index(const Bound& bound) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -51,10 +52,28 @@ class KeyRange {
   // Returns false if the partition is empty, or its first and last key show that it has no record of the range.
   bool overlaps(const pb::Partition& partition) const;
 
+  // Text in `equal_values` that is shorter than its field matches any padding of blanks and zero bytes. While some of
+  // that padding is open, the range reaches from its lowest to its highest form, and may hold other keys too.
+  bool has_open_padding() const { return !open_paddings_.empty(); }
+  // For a range with open padding, whose records have keys from `first_key` to `last_key`. Returns up to two disjoint
+  // ranges with less open padding, in order, which hold all of its matching records.
+  std::vector<KeyRange> narrow_padding(std::string_view first_key, std::string_view last_key) const;
+
  private:
   // Values for the leading key fields.
   using Bound = std::vector<record::KeyValue>;
 
+  // The bytes of a field's value from `offset` on.
+  struct OpenPadding {
+    std::size_t field_index = 0;
+    std::size_t offset = 0;
+  };
+
+  void add_open_paddings(const std::vector<std::string>& equal_values);
+  // Returns this range with `bytes` at the start of its first open padding.
+  KeyRange extend_padding(std::string_view bytes) const;
+  // Returns the padding byte that comes first in the order of the field, and the other one.
+  std::array<char, 2> list_padding_bytes(std::size_t field_index) const;
   void append_values(const std::vector<std::string>& texts, bool is_hex, bool may_end_with_prefix, Bound& bound) const;
   Bound split_key(std::string_view key) const;
   const std::vector<record::KeyField>& get_fields() const { return parser_.get_fields(); }
@@ -69,6 +88,8 @@ class KeyRange {
   Bound start_;
   Bound end_;
   bool includes_end_ = true;
+  // In the order of the fields.
+  std::vector<OpenPadding> open_paddings_;
 };
 
 }  // namespace pipesort::client

@@ -74,10 +74,10 @@ class RangeCollector {
     const auto search_dataset = [&](std::size_t dataset_index, const std::stop_token& thread_stop) {
       for (int index = 0; index < partition_counts_[dataset_index] && !(is_probe && has_records); ++index) {
         if (partition_index_ && std::cmp_not_equal(index, *partition_index_)) continue;
-        FoundRecords found = searches[dataset_index].find_records(range, index, thread_stop);
-        if (found.range.record_count == 0) continue;
-        has_records = true;
-        if (!is_probe) add_records(dataset_index, std::move(found));
+        for (FoundRecords& found : searches[dataset_index].find_matches(range, index, thread_stop)) {
+          has_records = true;
+          if (!is_probe) add_records(dataset_index, std::move(found));
+        }
       }
     };
     searches.size() == 1 ? search_dataset(0, stop)
