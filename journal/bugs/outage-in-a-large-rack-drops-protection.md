@@ -14,20 +14,6 @@ are not draining.
 
 **Cost.** The replacements of such a dataset have narrow parity groups.
 
-**Still open.** Above 75%, no replacement can survive that rack, so it must either give up the protection or be refused. It
-gives it up, because one outage would otherwise stop a nightly merge for good.
-`test_dataset_written_during_an_outage_in_a_rack_of_over_75_percent_stays_protected` is an expected failure.
+**Test.** `test_dataset_written_during_an_outage_in_a_large_rack_stays_protected`. Its cases fail without the fix.
 
-**Test.** `test_dataset_written_during_an_outage_in_a_large_rack_stays_protected`. Both cases fail without the fix.
-
-## Open: a repair gives up the protection of such parity
-
-**Found by.** An independent tester of the fix, which is a model. It is no regression.
-
-**Symptom.** On the racks `aaab` with two workers of `a` down, `put --parity` was `degraded`, and survived a rack. After their
-return, the repair made it `healthy`. It then survived any two workers, but no longer a rack.
-
-**Likely cause.** Above 60%, the encoding spreads parity over racks only if the dataset has `keeps_rack_protection`, which a first `put`
-there does not set. No fix was tried.
-
-**Test.** The expected failure `test_repair_keeps_the_rack_protection_of_parity_that_was_written_during_an_outage`.
+A rack of over 75%, and the repair of such parity, still lost the protection until [the thresholds were removed](../known-issues-and-strict-failures.md#rack-protection-beside-a-large-rack).

@@ -151,7 +151,7 @@ void DatasetRegistry::stage_manifest(const DatasetPin& dataset, bool keeps_files
 
 void DatasetRegistry::stage_publication(pb::Manifest manifest) {
   ++publication_count_;
-  record_rack_balance(membership_.get_workers(), *manifest.mutable_header());
+  record_rack_protection(membership_.get_workers(), manifest);
   const auto dataset = std::make_shared<Dataset>(std::move(manifest));
   const std::string& name = dataset->get_header().name();
   if (has_name(name)) stage_retirement(name);
@@ -175,7 +175,7 @@ void DatasetRegistry::stage_placement(pb::Manifest manifest) {
   manifest.mutable_header()->set_replica_count(std::max(replica_count, previous.get_header().replica_count()));
   manifest.mutable_header()->set_parity_unit_record_count(unit_record_count);
   manifest.mutable_header()->set_placement_version(previous.get_header().placement_version() + 1);
-  record_rack_balance(membership_.get_workers(), *manifest.mutable_header());
+  record_rack_protection(membership_.get_workers(), manifest);
   dataset->set_manifest(std::move(manifest));
   record_moved_replicas(previous, *dataset);
   stage_manifest(dataset, /*keeps_files=*/true);

@@ -15,6 +15,12 @@
 
 namespace pipesort::coordinator {
 
+// Holding a ManifestPointer from a JobContext does not pin the dataset.
+using ManifestPointer = std::shared_ptr<const pb::Manifest>;
+
+// The result does not own `manifest`. A copy would delay the commit of a large sort by tenths of a second.
+inline ManifestPointer borrow_manifest(const pb::Manifest& manifest) { return {ManifestPointer(), &manifest}; }
+
 // Worker name and disk index.
 using DiskId = std::pair<std::string, std::uint32_t>;
 using DiskIdSet = std::set<DiskId>;

@@ -13,13 +13,13 @@ std::vector<plan::NodeLocation> list_locations(std::span<const WorkerInfo* const
 // Returns whether every worker has a rack, and not all have the same.
 bool has_racks(const WorkerMap& workers);
 
-// Returns whether most workers have a rack, and no rack has over 60% of those. Workers that are down or draining count.
-bool has_balanced_racks(const WorkerMap& workers);
+// Returns whether the dataset survives the loss of a rack once its workers are up, or has keeps_rack_protection.
+// Survival does not count if half of the workers have no rack, and had none when the dataset was written.
+bool has_rack_protection(const ManifestPointer& manifest, const WorkerMap& workers);
 
-// Sets had_balanced_racks if that holds for all workers, or for those that are not draining. Balance among those that
-// accept data suffices if a replacement can keep the protection after the return of those that are down. Never clears
-// the field.
-void record_rack_balance(const WorkerMap& workers, pb::DatasetHeader& header);
+// For a publication or a repair. Sets had_balanced_racks if the workers have racks, and keeps_rack_protection for
+// parity that survives a rack although a repair would not otherwise make it. Never clears either field.
+void record_rack_protection(const WorkerMap& workers, pb::Manifest& manifest);
 
 // Returns whether parity on the workers that accept data can survive the loss of any rack.
 bool can_parity_survive_rack_loss(const WorkerMap& workers, plan::RackPolicy policy = plan::RackPolicy::kSpread);
@@ -28,8 +28,8 @@ bool can_parity_survive_rack_loss(const WorkerMap& workers, plan::RackPolicy pol
 plan::RackPolicy get_rack_policy(const pb::DatasetHeader& header);
 
 // Returns whether further replicas can all go to other racks. `node_racks` has the rack of each node that accepts data.
-bool can_replicas_cross_racks(std::span<const std::string_view> node_racks,
-                              double max_rack_fraction = plan::kMaxReplicatedRackFraction);
+// Unless that `is_required`, one rack must not have most of them.
+bool can_replicas_cross_racks(std::span<const std::string_view> node_racks, bool is_required = false);
 
 // Returns the measured rate of the uplink of each rack of `workers`, or zero if none of its workers knows it.
 std::map<std::string, double> find_uplink_rates(std::span<const WorkerInfo* const> workers);

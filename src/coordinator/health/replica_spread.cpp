@@ -58,10 +58,8 @@ ReplicaSpread get_replica_spread(const pb::DataFile& file, const WorkerMap& work
 ReplicationTarget get_replication_target(const pb::DatasetHeader& header, const WorkerMap& workers) {
   std::vector<std::string_view> racks;
   for (const WorkerInfo* worker : list_writable_workers(workers)) racks.push_back(worker->rack);
-  const double max_rack_fraction =
-      header.keeps_rack_protection() ? plan::kMaxKeptRackFraction : plan::kMaxReplicatedRackFraction;
   return {std::max(1U, header.replica_count()),
-          header.replica_count() > 1 && can_replicas_cross_racks(racks, max_rack_fraction)};
+          header.replica_count() > 1 && can_replicas_cross_racks(racks, header.keeps_rack_protection())};
 }
 
 bool improves_spread(const ReplicaSpread& spread, const WorkerInfo& holder, std::uint32_t replica_count) {

@@ -47,9 +47,6 @@ pb::Manifest exclude_managed_replicas(pb::Manifest manifest,
   return manifest;
 }
 
-// The result does not own `manifest`. A copy would delay the commit of a large sort by tenths of a second.
-ManifestPointer borrow_manifest(const pb::Manifest& manifest) { return {ManifestPointer(), &manifest}; }
-
 std::vector<std::uint64_t> list_lost_files(const pb::Manifest& manifest, const WorkerMap& workers) {
   std::vector<std::uint64_t> file_ids = list_files_without_replica(manifest);
   if (file_ids.empty()) return {};

@@ -13,21 +13,13 @@ namespace pipesort::coordinator {
 namespace {
 
 bool must_keep_rack_protection(const ManifestPointer& replaced, const WorkerMap& workers) {
-  if (!replaced) return false;
-  if (replaced->header().keeps_rack_protection()) return true;
-  if (replaced->header().tally().record_count() == 0) return false;
-  // A dataset that is written beside a large rack survives only because it is small.
-  if (!replaced->header().had_balanced_racks() && !has_balanced_racks(workers)) return false;
-  const auto is_known = [&](std::uint64_t, const pb::Replica& replica) { return workers.contains(replica.worker()); };
-  return Protection(storage::ParityIndex(replaced), workers, is_known, &WorkerInfo::rack).get_dataset_tolerance() > 0;
+  return replaced && has_rack_protection(replaced, workers);
 }
 
 std::string describe_receiver_obstacle(const pb::DatasetHeader& header, std::span<const WorkerInfo* const> receivers) {
-  std::vector<std::string_view> racks;
   std::map<std::string_view, std::set<std::string_view>> domains_by_rack;
   int max_domain_count = 0;
   for (const WorkerInfo* worker : receivers) {
-    racks.push_back(worker->rack);
     domains_by_rack[worker->rack].insert(worker->failure_domain);
     max_domain_count = std::max(max_domain_count, static_cast<int>(domains_by_rack[worker->rack].size()));
   }
@@ -36,11 +28,9 @@ std::string describe_receiver_obstacle(const pb::DatasetHeader& header, std::spa
   for (const WorkerInfo* worker : receivers) {
     if (worker->rack.empty()) return fmt::format("worker {} has no rack; set it, or drain the worker", worker->name);
   }
-  if (!can_replicas_cross_racks(racks, plan::kMaxKeptRackFraction)) {
-    return fmt::format(
-        "one rack has over {:.0f}% of the worker_count={} that accept data; add workers to other racks, or drain some "
-        "of that rack",
-        100 * plan::kMaxKeptRackFraction, racks.size());
+  if (domains_by_rack.size() < 2) {
+    return fmt::format("all worker_count={} that accept data are in one rack; bring back or add workers of another",
+                       receivers.size());
   }
   if (header.parity_count() > 0 &&
       !plan::can_spread_over_racks(list_locations(receivers), plan::RackPolicy::kRequiredSpread)) {

@@ -7,15 +7,10 @@ With that release as PIPESORT_BINARY, this command writes the archive:
 import tempfile
 from pathlib import Path
 
-import pytest
 from harness.archives import use_archived_cluster, write_cluster_archive
 from harness.cluster import MEMORY_DIRECTORY, Cluster
 
 ARCHIVE_PATH = Path(__file__).parents[1] / "data" / "unequal-racks-0.4.1.tar.xz"
-
-
-class RackProtectionLostError(Exception):
-    pass
 
 
 def write_archive():
@@ -32,14 +27,12 @@ def write_archive():
     write_cluster_archive(cluster, ARCHIVE_PATH)
 
 
-@pytest.mark.xfail(strict=True, raises=RackProtectionLostError, reason="its header lacks had_balanced_racks")
 def test_first_replacement_after_the_upgrade_keeps_rack_protection(tmp_path):
     with use_archived_cluster(ARCHIVE_PATH, tmp_path) as cluster:
         cluster.start()
         assert cluster.list_datasets()["history"]["survives_rack_loss"]
         cluster.run("sort", "history", "history", "--replace")
-        if not cluster.list_datasets()["history"]["survives_rack_loss"]:
-            raise RackProtectionLostError
+        assert cluster.list_datasets()["history"]["survives_rack_loss"]
 
 
 if __name__ == "__main__":

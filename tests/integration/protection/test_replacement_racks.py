@@ -213,6 +213,13 @@ def test_first_replacement_keeps_rack_protection_after_one_rack_has_grown(start_
     assert survives_rack_loss(cluster)
 
 
+def assert_merge_survives_rack_a(cluster, racks, *options, records=RECORDS):
+    cluster.run(*MERGE, *options)
+    assert survives_rack_loss(cluster)
+    cluster.kill_workers_and_wait(*(index for index, rack in enumerate(racks) if rack == "a"))
+    assert_same_records(cluster.get_bytes("history"), sort_records(records))
+
+
 def change_racks(cluster, racks):
     cluster.stop()
     for index, rack in enumerate(racks):
@@ -220,10 +227,9 @@ def change_racks(cluster, racks):
     cluster.start()
 
 
-@pytest.mark.parametrize("racks, cause", [("aabbaaaaa", "one rack has over 75%"), ([*"aabb", *[None] * 5], "no rack")],
-                         ids=["large-rack", "no-racks"])
+@pytest.mark.parametrize("racks", ["aabbaaaaa", [*"aabb", *[None] * 5]], ids=["large-rack", "no-racks"])
 @pytest.mark.parametrize("is_repaired", [False, True], ids=["loaded", "repaired"])
-def test_first_replacement_is_refused_if_new_workers_prevent_rack_protection(start_cluster, racks, cause, is_repaired):
+def test_first_replacement_after_new_workers_keeps_rack_protection_or_is_refused(start_cluster, racks, is_repaired):
     cluster = start_with_locations(start_cluster, [None] * 9 if is_repaired else racks)
     for index in range(4, 9):
         cluster.run("nodes", "drain", f"worker-{index}")
@@ -234,11 +240,13 @@ def test_first_replacement_is_refused_if_new_workers_prevent_rack_protection(sta
         change_racks(cluster, racks)
     for index in range(4, 9):
         cluster.run("nodes", "undrain", f"worker-{index}")
-    assert_refused_early(cluster, MERGE, cause)
+    if racks[-1] is None:
+        assert_refused_early(cluster, MERGE, "no rack")
+    else:
+        assert_merge_survives_rack_a(cluster, racks)
 
 
-@pytest.mark.parametrize("is_drained", [pytest.param(False, id="outage"), pytest.param(True, id="drain", marks=(
-    pytest.mark.xfail(strict=True, raises=AssertionError, reason="an undrain counts as the growth of a rack")))])
+@pytest.mark.parametrize("is_drained", [False, True], ids=["outage", "drain"])
 def test_dataset_written_without_a_part_of_a_large_rack_can_be_replaced(start_cluster, is_drained):
     cluster = start_with_locations(start_cluster, "aaaab")
     drained_workers = [f"worker-{index}" for index in (1, 2, 3) if is_drained]
@@ -255,35 +263,22 @@ def test_dataset_written_without_a_part_of_a_large_rack_can_be_replaced(start_cl
 
 
 @pytest.mark.parametrize("protection", ["--replicas=2", "--parity"])
-def test_dataset_written_during_an_outage_in_a_large_rack_stays_protected(start_cluster, protection):
-    cluster = start_with_locations(start_cluster, "aabbaaaa")
-    cluster.kill_workers_and_wait(4, 5, 6, 7)
+@pytest.mark.parametrize("racks, down_indexes", [("aabbaaaa", range(4, 8)), ("aaaab", range(1, 4))])
+def test_dataset_written_during_an_outage_in_a_large_rack_stays_protected(
+        start_cluster, racks, down_indexes, protection):
+    cluster = start_with_locations(start_cluster, racks)
+    cluster.kill_workers_and_wait(*down_indexes)
     cluster.put_bytes("history", RECORDS)
     assert survives_rack_loss(cluster)
     cluster.start()
-    cluster.run(*MERGE, protection)
-    assert survives_rack_loss(cluster)
-    cluster.kill_workers_and_wait(0, 1, 4, 5, 6, 7)
-    assert_same_records(cluster.get_bytes("history"), sort_records(RECORDS))
+    assert_merge_survives_rack_a(cluster, racks, protection)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="above 75%, an outage starts no rack protection")
-def test_dataset_written_during_an_outage_in_a_rack_of_over_75_percent_stays_protected(start_cluster):
-    """A plan that uses only one worker of the large rack passes."""
-    cluster = start_with_locations(start_cluster, "aaaab")
-    cluster.kill_workers_and_wait(1, 2, 3)
-    cluster.put_bytes("history", RECORDS)
-    assert survives_rack_loss(cluster)
-    cluster.start()
-    cluster.run(*MERGE, expected_exit_code=None)
-    assert survives_rack_loss(cluster), "the replacement has lost the protection"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repair prefers two losses to the loss of a rack")
-def test_repair_keeps_the_rack_protection_of_parity_that_was_written_during_an_outage(start_cluster):
+@pytest.mark.parametrize("racks", ["aaab", "aaaaab"])
+def test_repair_keeps_the_rack_protection_of_parity_that_was_written_during_an_outage(start_cluster, racks):
     """The automatic repair can start between the returns of the two workers."""
-    cluster = start_with_locations(start_cluster, "aaab")
-    cluster.kill_workers_and_wait(1, 2)
+    cluster = start_with_locations(start_cluster, racks)
+    cluster.kill_workers_and_wait(*range(1, len(racks) - 1))
     cluster.put_bytes("history", RECORDS[:2_000_000], "--parity")
     assert survives_rack_loss(cluster)
     cluster.start()
@@ -306,9 +301,8 @@ def test_small_dataset_beside_a_large_rack_can_be_replaced(cluster_with_large_ra
     cluster_with_large_rack.run(*MERGE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small dataset starts no rack protection there")
 def test_small_dataset_beside_a_large_rack_stays_protected(cluster_with_large_rack):
-    cluster_with_large_rack.run("generate", "history", "--records", 500_000, "--replace", expected_exit_code=None)
+    cluster_with_large_rack.run("generate", "history", "--records", 500_000, "--replace")
     assert survives_rack_loss(cluster_with_large_rack)
 
 
@@ -322,15 +316,15 @@ def test_merge_has_parity_if_each_failure_domain_is_several_racks(start_cluster)
 def test_rack_protection_returns_after_a_merge_during_a_drain(start_with_history):
     cluster = start_with_history(7, 2)
     cluster.run(*MERGE)
-    for worker in ("worker-1", "worker-3"):
+    for worker in ("worker-1", "worker-3", "worker-5"):
         cluster.run("nodes", "drain", worker)
     # Once it has lost its files on these workers, the history survives no rack.
-    cluster.kill_workers_and_wait(1, 3)
+    cluster.kill_workers_and_wait(1, 3, 5)
     cluster.run("repair")
     assert not survives_rack_loss(cluster)
     assert "rack_protection_missing" in cluster.run_json(*MERGE)["counters"]
     cluster.start()
-    for worker in ("worker-1", "worker-3"):
+    for worker in ("worker-1", "worker-3", "worker-5"):
         cluster.run("nodes", "undrain", worker)
     cluster.run("repair")
     assert survives_rack_loss(cluster)
@@ -365,7 +359,8 @@ def test_replacement_is_refused_while_a_worker_has_no_rack(start_cluster, comman
     assert survives_rack_loss(cluster)
 
 
-def test_merge_is_refused_while_a_drain_leaves_one_large_rack(start_cluster):
+@pytest.mark.parametrize("protection", ["--replicas=2", "--parity"])
+def test_merge_survives_a_rack_while_a_drain_leaves_one_large_rack(start_cluster, protection):
     cluster = start_with_locations(start_cluster, "aaaabbbb")
     # The history has no file on the draining workers, so no repair changes it.
     for index in (1, 2, 3, 5, 6, 7):
@@ -373,8 +368,7 @@ def test_merge_is_refused_while_a_drain_leaves_one_large_rack(start_cluster):
     cluster.put_bytes("history", RECORDS)
     for index in (1, 2, 3):
         cluster.run("nodes", "undrain", f"worker-{index}")
-    assert_refused_early(cluster, MERGE, "one rack has over 75%")
-    assert survives_rack_loss(cluster)
+    assert_merge_survives_rack_a(cluster, "aaaabbbb", protection)
 
 
 def test_rack_protection_returns_with_the_rack_settings(start_cluster):
