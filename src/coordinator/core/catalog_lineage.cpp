@@ -121,8 +121,10 @@ void CatalogLineage::require_current_catalog() const {
 }
 
 void CatalogLineage::require_current_tokens() const {
-  if (membership_.has_any_registration() || membership_.get_workers().empty()) return;
-  throw UnavailableError("the new leader serves this request of a named client only after a worker has registered");
+  if (membership_.has_registration_quorum()) return;
+  throw UnavailableError(
+      "the new leader serves this request of a named client only after half of the worker_count={} have registered",
+      membership_.get_workers().size());
 }
 
 void CatalogLineage::require_known_workers(const pb::JobRequest& request) const {

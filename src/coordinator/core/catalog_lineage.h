@@ -33,7 +33,8 @@ class CatalogLineage {
 
   // Throws UnavailableError if the catalog is outdated, or if this leader has only refused workers.
   void require_current_catalog() const;
-  // Throws UnavailableError until a worker of the catalog has shown that its list of tokens is current.
+  // Throws UnavailableError until half of the catalog's workers have shown that its list of tokens is current. One
+  // of them then knows any revocation that has reached most workers.
   void require_current_tokens() const;
   // Throws RefusedError for an import that could omit the files of a worker that the catalog does not know.
   void require_known_workers(const pb::JobRequest& request) const;

@@ -78,7 +78,7 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   if (!table_.workers.contains(name) && table_.workers.size() >= kMaxWorkerCount) {
     throw RefusedError("worker {} would exceed max_worker_count={}", name, kMaxWorkerCount);
   }
-  if (!std::exchange(has_any_registration_, true)) {
+  if (registered_names_.insert(name).second && registered_names_.size() == 1) {
     for (const std::string& awaited : awaited_names_) sessions_.at(awaited).received_seconds = term_.get_seconds();
   }
   Session& session = sessions_[name];
@@ -202,7 +202,7 @@ bool Membership::may_be_isolated() const {
 
 std::vector<std::string> Membership::detect_failures() {
   const double now = term_.get_seconds();
-  if (!has_any_registration_ && now < kMaxTimeoutFactor * term_.options.failure_timeout_seconds) return {};
+  if (!has_any_registration() && now < kMaxTimeoutFactor * term_.options.failure_timeout_seconds) return {};
   if (may_be_isolated()) isolation_seconds_ = now;
   std::vector<std::string> lost_names;
   for (auto& [name, session] : sessions_) {

@@ -26,7 +26,9 @@ class Membership {
   std::uint64_t get_version() const { return table_.version; }
   ReplicaDamage& get_damage() { return damage_; }
   bool is_awaiting_workers() const { return !awaited_names_.empty(); }
-  bool has_any_registration() const { return has_any_registration_; }
+  bool has_any_registration() const { return !registered_names_.empty(); }
+  // Whether at least half of the workers have registered in this term.
+  bool has_registration_quorum() const { return 2 * registered_names_.size() >= table_.workers.size(); }
   bool is_awaited(const std::string& name) const { return awaited_names_.contains(name); }
   bool is_connected(const std::string& name) const;
   // Returns null if no worker has registered on `connection`.
@@ -92,9 +94,9 @@ class Membership {
   std::map<std::string, Session> sessions_;
   std::unordered_map<ConnectionId, WorkerInfo*> workers_by_connection_;
   std::set<std::string> awaited_names_;
-  // A leader that stalled before it was deposed has extended the time for which all workers stay with it. So the
-  // timeouts of the awaited workers start when the first worker has found this leader.
-  bool has_any_registration_ = false;
+  // Of this term. A leader that stalled before it was deposed has extended the time for which all workers stay with it.
+  // So the timeouts of the awaited workers start when the first worker has found this leader.
+  std::set<std::string> registered_names_;
   // When may_be_isolated() was last true.
   double isolation_seconds_ = 0;
   // It has the listed tokens and the active leases.

@@ -31,9 +31,9 @@ def get_stored_version(cluster, index):
     return int(json.loads((cluster.list_disks(index)[0] / "leader.json").read_text()).get("catalog_version", 0))
 
 
-def take_snapshot_before_revocation(start_cluster, path, take_snapshot=copy_etcd_directory):
+def take_snapshot_before_revocation(start_cluster, path, take_snapshot=copy_etcd_directory, nodes=2):
     """Returns the cluster and the revoked writer. Worker 1 has missed the revocation."""
-    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
+    cluster = start_cluster(nodes=nodes, disks=1, failure_timeout="2s")
     cluster.put_bytes("data", RECORDS)
     client = NamedClient(cluster, "writer", "former")
     take_snapshot(cluster, path)
@@ -80,7 +80,18 @@ def test_leader_notices_etcdctl_snapshot_restore_without_a_worker(start_cluster,
         restore_etcdctl_snapshot(cluster, tmp_path / "etcd")
 
 
-@parametrize_runbook("it equals a failover during the outage of the other worker")
+def test_minority_that_has_missed_a_revocation_does_not_revive_the_token(start_cluster, tmp_path):
+    cluster, client = take_snapshot_before_revocation(start_cluster, tmp_path / "etcd", nodes=3)
+    restore_snapshot_without_workers(cluster, tmp_path / "etcd")
+    start_workers(cluster, 1)
+    response = Api(cluster).request("DELETE", "/v1/datasets/data", token=client.token)
+    assert response.status == 503 and "half of the worker_count=3" in response.text
+    cluster.start_process("worker", 0)
+    wait_for_refusal(cluster, "etcd has lost changes")
+    assert get_listing_status(cluster, client.token) == 503
+
+
+@parametrize_runbook("half of the workers have missed it, so it equals a failover during the outage of the others")
 def test_worker_that_has_missed_a_revocation_does_not_revive_the_token(start_cluster, tmp_path, follows_runbook):
     cluster, client = take_snapshot_before_revocation(start_cluster, tmp_path / "etcd")
     restore_snapshot_without_workers(cluster, tmp_path / "etcd", follows_runbook)
