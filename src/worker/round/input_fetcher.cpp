@@ -95,7 +95,7 @@ void InputFetcher::read_replica(std::size_t file_index, std::uint64_t offset, co
   for (std::size_t start = 0; start < bytes->size(); start += piece_size) {
     const MutableBytes piece = bytes->get_bytes().subspan(start, std::min(piece_size, bytes->size() - start));
     pb::ReadFileRequest request = storage::make_read_request(file, replica, {offset + start, piece.size()});
-    request.set_is_urgent(true);
+    request.set_is_urgent(!options.waits_for_stalled_replica);
     reads.emplace_back(context_, *member_addresses_.at(replica.worker()), request, storage::slice_buffer(bytes, piece));
   }
   std::exception_ptr error;

@@ -24,6 +24,8 @@ class InputFetcher {
     storage::SlowDisks slow_disks;
     // Called several times per second while the fetch waits.
     std::function<bool()> should_give_up;
+    // Otherwise a replica on a stalled disk refuses the read.
+    bool waits_for_stalled_replica = false;
   };
 
   // Returns `buffer`, which needs room for them, with the verified records. Throws UnavailableError if no source has

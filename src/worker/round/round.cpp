@@ -94,6 +94,7 @@ Buffer Round::fetch_chunk(const Chunk& chunk, const std::stop_token& stop) {
     return locked.machine.get_sender().get_policy().has_faster_source(chunk.file_index);
   };
   const bool has_other_source = input.has_other_source(chunk.file_index);
+  bool is_refused = false;
   for (Seconds timeout{2 * kMinFetchSeconds};; timeout *= 2) {
     if (has_other_source) {
       const Stopwatch stopwatch;
@@ -102,10 +103,18 @@ Buffer Round::fetch_chunk(const Chunk& chunk, const std::stop_token& stop) {
         return stopwatch.get_seconds() > 2 * locked.machine.get_sender().get_policy().estimate_fetch_seconds() &&
                !has_faster_source(locked) && !locked.bad_file_indexes.contains(chunk.file_index);
       };
+      // A stalled disk may still work, whereas the member's own disk has not answered since the refusal.
+      const bool waits = is_refused;
+      bool has_given_up = false;
+      const auto should_give_up = [&] {
+        has_given_up = waits ? stopwatch.get_seconds() > timeout.count() : state.read(is_own_disk_faster);
+        return has_given_up;
+      };
       try {
         return fetcher.value().fetch_chunk(chunk, context.storage.arena->allocate(capacity, stop),
-                                           {list_slow_disks(), [&] { return state.read(is_own_disk_faster); }}, stop);
+                                           {list_slow_disks(), should_give_up, waits}, stop);
       } catch (const UnavailableError& error) {
+        is_refused = waits || !(has_given_up || input.is_fetched_from_parity(chunk.file_index));
         spdlog::debug("fetch_failed error={}", quote_log_value(error.what()));
       }
     }
@@ -115,7 +124,7 @@ Buffer Round::fetch_chunk(const Chunk& chunk, const std::stop_token& stop) {
       if (!read.wait_for(timeout, stop)) continue;
       storage::RecordBlock block = read.wait(stop);
       return storage::slice_buffer(std::make_shared<Buffer>(std::move(block.buffer)), block.records);
-    } while (!has_other_source || !state.read(has_faster_source));
+    } while (!has_other_source || !(is_refused || state.read(has_faster_source)));
   }
 }
 

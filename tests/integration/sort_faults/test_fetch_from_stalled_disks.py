@@ -1,14 +1,11 @@
 """A sort whose input has one replica on a hung disk, and the other on a stalled disk that works."""
 
-import pytest
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
 
 RECORDS = make_records(100_000)
 
 
-# Both the start and the end of a stall depend on measured rates. About half of all attempts pass, also in series.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a stalled disk refuses fetches")
 def test_sort_reads_a_stalled_disk_instead_of_waiting_for_a_hung_one(start_cluster):
     """The slow disk hangs until it is stalled, and then needs about 1 s for its input."""
     cluster = start_cluster(nodes=4, disks=2, memory="64MiB", disk_bandwidth="1GB/s", seek_time="0s")
