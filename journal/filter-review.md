@@ -25,10 +25,29 @@ interrupted merge, `verify`, the identity of jobs, and the places that hide lite
   `name NOT IN ('a', X'FFFF')` kept an `a` that was padded with a zero byte, and text in the wrong encoding gave no error.
   `verify` made the same mistake. The parser now turns such a list into an `OR` of two.
 
-## Left open
+## A lost key whose sums are zero
 
-Without `--count`, the proof does not notice a missing key whose sums are all zero. The presence of a key is not linear
-in its records, so no sum over the input can stand for it. The remedy is a hidden count in each partial total, which the
-output would drop. The sorted records and the output then differ in size, which the merge does not provide for.
+Without `--count`, the proof did not notice a missing key whose sums are all zero. The presence of a key is not linear in its
+records, so each partial total has to carry the number of its records.
 
-`get --equals` and `--keys-from` still pad only with blanks, so they find no record of a key that is padded with zero bytes.
+| Where that count goes | Outcome |
+| --- | --- |
+| A further field, which the output drops | Rejected. The sorted records and the output would differ in size, and pages, buckets, stripes and parity units all take one size |
+| Nowhere: each stage checks its own input and output | Rejected. It leaves the gaps between the stages, and a truncated round has no complete input |
+| The ordinal of the partial total | Rejected. 40 TB leave 9 of its 48 bits |
+| The output field of the first sum | Chosen. A partial total holds its sums in binary, which leaves at least two bytes of the packed field. The writer converts each total in place, before its checksums |
+
+With s spare bytes, the count's factor in the weight is shifted by 128 - 8s bits, so the weight depends only on the stored bytes, and
+stays linear. The proof then misses such a key only if its count is a multiple of 2^(8s), which is at least 65,536. Partial totals also no longer
+pass through decimal digits each time that they are added. `verify` has no counts in the output, so it compares the sum of the input's key hashes with
+the one that the sort has stored.
+
+## Lookups of keys that are padded with zero bytes
+
+`get --equals` and `--keys-from` padded only with blanks, and so missed records that `--where` finds and that CSV prints like the key.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse, as `--omit-keys-from` does | Rejected. That command deletes, so a doubt must stop it. A lookup can return both |
+| A second search with zero bytes | Rejected. It adds a read to each lookup, needs 2^k searches for k fields, and misses a zero byte that blanks follow |
+| One search from the lowest to the highest padding, narrowed by the first and the last key that it finds | Chosen. A result of up to 128 KiB is narrowed in memory, so the lookup still takes three reads. A larger one takes two more for each short field |

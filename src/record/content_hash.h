@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "record/tally.h"
 #include "util/buffer.h"
 
 namespace pipesort::record {
@@ -11,7 +12,12 @@ namespace pipesort::record {
 // catalog stores it, so it must be the same in every release. Thread-safe.
 std::uint64_t compute_content_hash(Bytes records, std::size_t record_size, std::uint64_t first_ordinal);
 
-// Like compute_content_hash(), but independent of the order of the records.
-std::uint64_t compute_multiset_hash(Bytes records, std::size_t record_size);
+// Records that end with their own CRC-32 all have the same one, so their `tally` says nothing about their content.
+inline bool may_have_equal_crcs(const Tally& tally) {
+  return tally.record_count > 0 && tally.checksum % tally.record_count == 0;
+}
+
+// Returns a tally with a hash of each record in place of its CRC-32. The catalog stores it too. Thread-safe.
+Tally tally_contents(Bytes records, std::size_t record_size, std::uint64_t first_ordinal);
 
 }  // namespace pipesort::record

@@ -28,6 +28,7 @@ struct Tally {
   void add_without_ordinals(Bytes records, std::size_t record_size);
 
   Tally& operator+=(const Tally& other);
+  Tally& operator-=(const Tally& other) { return *this += {-other.record_count, -other.checksum, -other.ordinal_hash}; }
   bool operator==(const Tally&) const = default;
 
   // Returns the checksum as valsort prints it.

@@ -84,7 +84,7 @@ std::vector<ScanSummary> DatasetScan::combine_results() const {
     ScanSummary& summary = summaries[section.partition_index()];
     if (section.first_record() == 0) summary.first_key = result.first_key();
     summary.last_key = result.last_key();
-    summary.multiset_hash += result.multiset_hash();
+    summary.content_tally += record::Tally::from_message(result.content_tally());
     summary.reference_tally += record::Tally::from_message(result.reference_tally());
     summary.tally += record::Tally::from_message(result.tally());
   }

@@ -17,9 +17,8 @@ struct ScanSummary {
   // As in pb::Partition. Empty without a key.
   std::string first_key;
   std::string last_key;
-  // Zero without DatasetScan::enable_multiset_hash().
-  std::uint64_t multiset_hash = 0;
   // As in pb::SectionResult.
+  record::Tally content_tally;
   record::Tally reference_tally;
 };
 
@@ -38,7 +37,7 @@ class DatasetScan {
   void start(Callback on_done, std::optional<std::uint64_t> first_ordinal = std::nullopt);
 
   // These must precede start(). The filters are as in pb::ScanTask.
-  void enable_multiset_hash() { task_.set_hashes_multiset(true); }
+  void enable_content_tally() { task_.set_tallies_contents(true); }
   void set_applied_filter(const pb::SortFilter& filter) { *task_.mutable_applied_filter() = filter; }
   void set_producing_filter(const pb::SortFilter& filter) { *task_.mutable_producing_filter() = filter; }
 

@@ -2,6 +2,7 @@
 
 #include "coordinator/sort/sort_filter.h"
 #include "coordinator/sort/unique_keys.h"
+#include "record/content_hash.h"
 #include "record/order_checker.h"
 #include "record/query/aggregation.h"
 #include "sort/partition/key_range.h"
@@ -102,6 +103,7 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
   record::Tally output_tally;
   record::Tally dropped_tally;
   record::Tally totals;
+  record::Tally content_tally;
   std::vector<pb::KeyRange> ranges;
   const pb::FinishedRange* previous = nullptr;
   for (const pb::FinishedRange& finished : finished_ranges) {
@@ -110,6 +112,7 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
     output_tally += record::Tally::from_message(finished.partition().tally());
     if (parameters.unique != pb::keep_all) dropped_tally += record::Tally::from_message(finished.dropped().tally());
     totals += record::Tally::from_message(finished.dropped().totals());
+    content_tally += record::Tally::from_message(finished.dropped().content_tally());
     if (finished.partition().tally().record_count() == 0) continue;
     if (previous != nullptr) check_order(parameters, *previous, finished, ranges.size() - 1);
     previous = &finished;
@@ -140,7 +143,11 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
   *header.mutable_key() = parameters.key;
   if (!parameters.schema.fields().empty()) *header.mutable_schema() = parameters.schema;
   header.set_unique(parameters.unique);
-  if (dropped_tally.record_count > 0) manifest.set_input_ordinal_hash(input_tally.ordinal_hash);
+  if (dropped_tally.record_count > 0 || has_sums(parameters)) manifest.set_input_ordinal_hash(input_tally.ordinal_hash);
+  if (dropped_tally.record_count > 0 && content_tally.record_count == input_tally.record_count &&
+      record::may_have_equal_crcs(input_tally)) {
+    *manifest.mutable_input_content_tally() = content_tally.to_message();
+  }
   if (!has_sums(parameters)) manifest.add_equivalent_ordinal_hashes(input_tally.ordinal_hash);
   if (parameters.filter) {
     *manifest.mutable_filter() = parameters.filter->definition();

@@ -10,8 +10,9 @@
 namespace pipesort::record {
 
 // The layout and the arithmetic of --sum and --count. A *total* is an output record: the key fields, the sums, and the
-// count. Its *weight* is hash(key) x value, modulo 2^128, which is linear in the values and so is conserved when totals
-// of one key are added. Immutable.
+// count. The sort handles *partial totals*, which have the same size and key fields, but binary values. They always
+// have a count: without --count, its lowest bytes are in the unused ones of the first sum. Their *weight* is hash(key)
+// x (sums and count), modulo 2^128, which is conserved when partial totals of one key are added. Immutable.
 class Aggregation {
  public:
   static constexpr int kMaxSumCount = 64;
@@ -39,8 +40,8 @@ class Aggregation {
 
   // Throws InvalidKeyError, with `ordinal`, if a summed field has an invalid value.
   void read_input_values(const std::byte* record, std::uint64_t ordinal, Limb* limbs) const;
-  void write_values(const Limb* limbs, std::byte* total) const;
-  // Gives `sum` the values of all `totals` together. It may be one of them.
+  void write_partial_values(const Limb* limbs, std::byte* total) const;
+  // Gives the partial total `sum` the values of all partial `totals` together. It may be one of them.
   void add_totals(std::span<const std::byte* const> totals, std::byte* sum) const;
 
   Uint128 compute_weight(std::uint64_t key_hash, const Limb* limbs) const {
@@ -48,13 +49,14 @@ class Aggregation {
     for (const Uint128 factor : limb_factors_) value += factor * static_cast<Uint128>(*limbs++);
     return value * (key_hash | 1);
   }
-  // Returns the sum of the weights of consecutive totals.
-  Uint128 weigh_totals(Bytes totals) const;
+  // Converts consecutive partial totals into totals, and returns the sum of their weights, for which it reads the
+  // converted values again.
+  Uint128 finish_totals(MutableBytes totals) const;
 
  private:
   void add_key_field(const pb::Schema& schema, pb::KeyField field);
   void add_output_field(pb::SchemaField field);
-  void read_total_values(const std::byte* total, Limb* limbs) const;
+  void read_partial_values(const std::byte* total, Limb* limbs) const;
 
   const pb::Schema input_schema_;
   const std::vector<KeyField> input_key_;
@@ -62,6 +64,9 @@ class Aggregation {
   pb::Schema output_schema_;
   KeyFieldMessages output_key_;
   std::size_t key_length_ = 0;
+  // Of the count in a partial total.
+  std::size_t count_offset_ = 0;
+  std::size_t count_size_ = sizeof(std::uint64_t);
   // Present if equal keys can have different bytes.
   std::optional<SortKeyFormat> key_format_;
   std::vector<SumField> sums_;

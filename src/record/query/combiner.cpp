@@ -37,8 +37,8 @@ std::size_t Combiner::get_capacity(const Aggregation& aggregation, std::size_t m
 }
 
 // A large table exceeds the CPU's caches, so the slots and then the entries of the whole batch are prefetched.
-Uint128 Combiner::add_records(Bytes records, std::span<const std::uint64_t> ordinals, const TaggedRecordSink& sink) {
-  if (ordinals.empty()) return 0;
+Tally Combiner::add_records(Bytes records, std::span<const std::uint64_t> ordinals, const TaggedRecordSink& sink) {
+  if (ordinals.empty()) return {};
   const std::size_t record_size = records.size() / ordinals.size();
   keys_.resize(ordinals.size() * key_length_);
   hashes_.resize(ordinals.size());
@@ -54,15 +54,16 @@ Uint128 Combiner::add_records(Bytes records, std::span<const std::uint64_t> ordi
     __builtin_prefetch(entry);
     __builtin_prefetch(entry + entry_limb_count_ - 1);
   }
-  Uint128 weight = 0;
+  Tally tally;
   std::array<Limb, Aggregation::kMaxLimbCount> values;
   for (std::size_t index = 0; index < ordinals.size(); ++index) {
     aggregation_.read_input_values(&records[index * record_size], ordinals[index], values.data());
-    weight += aggregation_.compute_weight(hashes_[index], values.data());
+    tally.checksum += aggregation_.compute_weight(hashes_[index], values.data());
+    tally.ordinal_hash += hashes_[index];
     if (entry_count_ == capacity_) flush(sink);
     add_values(&keys_[index * key_length_], hashes_[index], ordinals[index], values.data());
   }
-  return weight;
+  return tally;
 }
 
 Combiner::Slot& Combiner::find_slot(const std::byte* key, std::uint32_t hash) {
@@ -109,7 +110,7 @@ void Combiner::flush(const TaggedRecordSink& sink) {
     const Limb* const sums = get_entry(number);
     const auto* const tag = reinterpret_cast<const std::byte*>(sums + limb_count_);
     std::memcpy(&totals_[size], tag + kOrdinalSize, key_length_);
-    aggregation_.write_values(sums, &totals_[size]);
+    aggregation_.write_partial_values(sums, &totals_[size]);
     std::memcpy(&totals_[size + record_size], tag, kOrdinalSize);
     size += tagged_size;
     if (size == totals_.size() || number == entry_count_) sink(Bytes(totals_).first(std::exchange(size, 0)));

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "record/query/aggregation.h"
+#include "record/tally.h"
 
 namespace pipesort::record {
 
@@ -20,9 +21,10 @@ class Combiner {
   // Returns the number of keys that fit in `memory_bytes`.
   static std::size_t get_capacity(const Aggregation& aggregation, std::size_t memory_bytes);
 
-  // Adds a batch of input records, of which record i has ordinals[i], and returns the sum of their weights. Flushes the
-  // table whenever it is full. Throws as Aggregation::read_input_values() does.
-  Uint128 add_records(Bytes records, std::span<const std::uint64_t> ordinals, const TaggedRecordSink& sink);
+  // Adds a batch of input records, of which record i has ordinals[i]. Returns the sum of their weights as the checksum,
+  // and that of their keys' hashes as the ordinal_hash. Flushes the table whenever it is full. Throws as
+  // Aggregation::read_input_values() does.
+  Tally add_records(Bytes records, std::span<const std::uint64_t> ordinals, const TaggedRecordSink& sink);
 
   // Passes all partial totals to `sink`, and empties the table.
   void flush(const TaggedRecordSink& sink);

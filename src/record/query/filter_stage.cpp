@@ -19,8 +19,8 @@ std::size_t FilterStage::add_records(Bytes records, std::uint64_t first_ordinal,
     first_ordinal += record_count;
     dropped_count += record_count - kept_.ordinals.size();
     if (combiner_) {
-      const Uint128 weight = combiner_->add_records(kept_.records, kept_.ordinals, sink);
-      if (tally != nullptr) tally->projected.checksum += weight;
+      const Tally weights = combiner_->add_records(kept_.records, kept_.ordinals, sink);
+      if (tally != nullptr) tally->projected += weights;
     } else if (!kept_.ordinals.empty()) {
       sink(tag_kept_records());
     }

@@ -9,7 +9,7 @@ namespace pipesort::record {
 // What a filter has passed on to a sort. It does not depend on how the input is divided into batches.
 struct KeptTally {
   // Of the kept records, with only their kept fields. The output must have this tally. With sums, it has their count,
-  // and as its checksum the sum of hash(key) x value.
+  // and the sums that Combiner::add_records() returns.
   Tally projected;
   // How often a record has had another spelling of an omitted key.
   std::uint64_t watched_record_count = 0;

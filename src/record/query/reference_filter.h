@@ -5,6 +5,7 @@
 #include <unordered_set>
 #include <vector>
 
+#include "record/query/aggregation.h"
 #include "record/query/reference_condition.h"
 #include "record/tally.h"
 
@@ -17,9 +18,11 @@ class ReferenceFilter {
   // `message` must be that of a sort that has succeeded.
   explicit ReferenceFilter(const pb::SortFilter& message);
 
-  // Returns the tally that the output must have for these input records, with their ordinals. With sums, it has only a
-  // checksum, which is a sum of hash(key) x value. Throws InvalidKeyError if it depends on an invalid value.
-  Tally tally_input(Bytes records, std::uint64_t first_ordinal) const;
+  // Returns the tally that the output must have for these input records, with their ordinals. With sums, its checksum
+  // is a sum of hash(key) x value, and its ordinal_hash is that of Combiner::add_records(). Without sums, it adds
+  // tally_contents() of that output to `content_tally`, unless that is null. Throws InvalidKeyError if the result
+  // depends on an invalid value.
+  Tally tally_input(Bytes records, std::uint64_t first_ordinal, Tally* content_tally = nullptr) const;
 
   // Returns that checksum for records of the output of a filter with sums. Throws InvalidKeyError likewise.
   Tally tally_totals(Bytes totals, std::uint64_t first_ordinal) const;
@@ -35,7 +38,7 @@ class ReferenceFilter {
   std::vector<pb::SchemaField> kept_fields_;
   std::vector<pb::SchemaField> summed_fields_;
   // These two are empty without sums.
-  pb::Schema totals_schema_;
+  std::optional<Aggregation> layout_;
   std::vector<KeyField> totals_key_;
 };
 

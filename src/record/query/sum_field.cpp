@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstring>
 
 #include "record/schema/schema.h"
+#include "record/sort_key.h"
 
 namespace pipesort::record {
 namespace {
@@ -54,6 +56,14 @@ bool convert_to_digits(Limb low, Limb high, SumDigits& digits) {
 
 }  // namespace
 
+void store_limb(Limb limb, MutableBytes bytes) { std::memcpy(bytes.data(), &limb, bytes.size()); }
+
+Limb load_limb(Bytes bytes) {
+  Limb limb = (bytes.back() & std::byte{0x80}) != std::byte{0} ? -1 : 0;
+  std::memcpy(&limb, bytes.data(), bytes.size());
+  return limb;
+}
+
 SumField::SumField(const pb::Schema& schema, const pb::SchemaField& field, std::uint32_t output_offset)
     : input_(field), output_(field) {
   if (!is_numeric(field) || is_float(get_key_field(field).type)) {
@@ -65,6 +75,9 @@ SumField::SumField(const pb::Schema& schema, const pb::SchemaField& field, std::
   digit_count_ = std::min(count_field_digits(field) + fraction_digit_count_, kMaxSummandDigitCount);
   const std::size_t sum_digit_count = digit_count_ + kCarryDigitCount;
   if (sum_digit_count > kMaxLimbDigitCount) limb_count_ = kMaxLimbCount;
+  const auto top_digit_count = static_cast<double>(digit_count_ - (limb_count_ - 1) * kLowLimbDigitCount);
+  // With the sign, and the carries of as many records as there are ordinals.
+  top_limb_size_ = static_cast<std::size_t>(std::ceil((top_digit_count * std::log2(10) + 1) / 8)) + kOrdinalSize;
   if (WordReader::can_read(schema, field)) word_reader_.emplace(schema, field);
   output_.set_offset(output_offset);
   output_.set_overlay(false);
@@ -109,6 +122,23 @@ std::string SumField::describe_refused_value(const pb::Schema& schema, const std
 void SumField::read_output(const std::byte* record, Limb* limbs) const {
   if (!read_digits(output_, digit_count_ + kCarryDigitCount, record, limbs))
     throw ProofError("proof failed: a sum of field {} is not a valid number", output_.name());
+}
+
+void SumField::read_partial(const std::byte* record, Limb* limbs) const {
+  const Bytes bytes(record + output_.offset(), get_partial_size());
+  if (limb_count_ > 1) *limbs++ = load_limb(bytes.first(sizeof kLimbBase));
+  *limbs = load_limb(bytes.last(top_limb_size_));
+}
+
+void SumField::write_partial(const Limb* limbs, std::byte* record) const {
+  const MutableBytes field(record + output_.offset(), output_.length());
+  std::ranges::fill(field, std::byte{0});
+  Limb top_limb = limbs[0];
+  if (limb_count_ > 1) {
+    store_limb(limbs[0] % kLimbBase, field.first(sizeof kLimbBase));
+    top_limb = limbs[1] + limbs[0] / kLimbBase;
+  }
+  store_limb(top_limb, field.first(get_partial_size()).last(top_limb_size_));
 }
 
 void SumField::write_output(const Limb* limbs, std::byte* record) const {

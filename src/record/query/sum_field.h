@@ -5,6 +5,7 @@
 
 #include "record/query/word_reader.h"
 #include "record/schema/field_values.h"
+#include "util/buffer.h"
 
 namespace pipesort::record {
 
@@ -24,7 +25,6 @@ class SumField {
   // Throws InvalidInputError unless `field` of `schema` has exact numbers.
   SumField(const pb::Schema& schema, const pb::SchemaField& field, std::uint32_t output_offset);
 
-  const pb::SchemaField& get_input_field() const { return input_; }
   const pb::SchemaField& get_output_field() const { return output_; }
   std::size_t get_limb_count() const { return limb_count_; }
 
@@ -42,6 +42,12 @@ class SumField {
   void read_output(const std::byte* record, Limb* limbs) const;
   void write_output(const Limb* limbs, std::byte* record) const;
 
+  // A partial total has the sum in binary, in the first get_partial_size() bytes of the output field. That leaves at
+  // least two bytes of the field unused.
+  std::size_t get_partial_size() const { return (limb_count_ - 1) * sizeof kLimbBase + top_limb_size_; }
+  void read_partial(const std::byte* record, Limb* limbs) const;
+  void write_partial(const Limb* limbs, std::byte* record) const;
+
  private:
   bool read_input_digits(const std::byte* record, Limb* limbs) const;
   bool read_digits(const pb::SchemaField& field, std::size_t max_digit_count, const std::byte* record,
@@ -54,6 +60,13 @@ class SumField {
   std::size_t digit_count_ = 0;
   std::size_t fraction_digit_count_ = 0;
   std::size_t limb_count_ = 1;
+  // In a partial total, in bytes.
+  std::size_t top_limb_size_ = 0;
 };
+
+// These convert between a limb and its lowest `bytes.size()` bytes, of which there are 1 to 16, in little-endian order.
+void store_limb(Limb limb, MutableBytes bytes);
+// Extends the sign.
+Limb load_limb(Bytes bytes);
 
 }  // namespace pipesort::record

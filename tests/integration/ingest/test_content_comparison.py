@@ -8,8 +8,8 @@ from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import assert_same_records
 
 
-def make_records_with_crc(first_amount):
-    bodies = (str(first_amount + index).encode().ljust(96) for index in range(1000))
+def make_records_with_crc(first_amount, suffix=""):
+    bodies = (f"{first_amount + index}{suffix}".encode().ljust(96) for index in range(1000))
     return b"".join(body + zlib.crc32(body).to_bytes(4, "little") for body in bodies)
 
 
@@ -37,12 +37,22 @@ def test_mirrored_import_rejects_different_copies(cluster):
 
 @pytest.mark.parametrize("sort_options", [
     [],
-    pytest.param(["--unique", "first"], marks=pytest.mark.xfail(strict=True, reason="dropped records leave a tally")),
-], ids=["all", "unique"])
+    ["--unique", "first"],
+    ["--where", "0:1 < '6'"],
+    ["--where", "0:1 <> '3'", "--unique", "last"],
+], ids=["all", "unique", "filtered", "filtered-unique"])
 def test_verify_tells_other_records_from_the_input(cluster, sort_options):
     cluster.put_bytes("original", ORIGINAL)
-    cluster.put_bytes("corrected", CORRECTED)
+    cluster.put_bytes("corrected", make_records_with_crc(100, suffix="x"))
     cluster.run("sort", "original", "sorted", "--key", "0:2", *sort_options)
     cluster.run("verify", "sorted", "--input", "original")
     error = cluster.run("verify", "sorted", "--input", "corrected", expected_exit_code=EXIT_FAILED).stderr
     assert "but other records" in error
+
+
+def test_verify_of_unique_output_notices_another_order_of_the_input(cluster):
+    cluster.put_bytes("original", ORIGINAL)
+    cluster.put_bytes("swapped", ORIGINAL[100:200] + ORIGINAL[:100] + ORIGINAL[200:])
+    cluster.run("sort", "original", "sorted", "--key", "0:2", "--unique", "first")
+    error = cluster.run("verify", "sorted", "--input", "swapped", expected_exit_code=EXIT_FAILED).stderr
+    assert "in another order" in error

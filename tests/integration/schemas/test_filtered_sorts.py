@@ -92,6 +92,17 @@ def test_verify_notices_a_change_only_in_records_that_the_filter_keeps(cluster, 
     assert "filtered input other-amount" in invocation.stderr
 
 
+def test_verify_of_sums_without_a_count_notices_a_missing_key_whose_sum_is_zero(cluster):
+    layout = ["--record-size", 3, "--record-format", "binary"]
+    cluster.put_bytes("input", b"a 7" + b"b 0" * 70_000, *layout)
+    cluster.put_bytes("other", b"a 7" + b"b 0" * 70_000 + b"c 5c-5", *layout)
+    cluster.run("sort", "input", "output", "--key", "0:1", "--sum", "1:2:decimal")
+    assert cluster.get_bytes("output").split() == [b"a", b"7b", b"0"]
+    cluster.run("verify", "output", "--input", "input")
+    invocation = cluster.run("verify", "output", "--input", "other", expected_exit_code=EXIT_FAILED)
+    assert "records with other keys" in invocation.stderr
+
+
 @pytest.mark.parametrize(
     ("options", "message"),
     [

@@ -325,7 +325,7 @@ TEST_F(MergeLimitTest, InterruptedMergeOfPartialTotalsEndsBetweenKeys) {
   const record::Aggregation aggregation(options, schema, key);
   format_ = record::SortKeyFormat(aggregation.get_output_schema().record_size(), key);
   const auto append_total = [&](std::byte key_byte, record::Limb count, ByteVector& totals) {
-    aggregation.write_values(&count, &*totals.insert(totals.end(), format_.get_record_size(), key_byte));
+    aggregation.write_partial_values(&count, &*totals.insert(totals.end(), format_.get_record_size(), key_byte));
   };
   Random random(1);
   ByteVector partial_totals;
@@ -353,8 +353,9 @@ TEST_F(MergeLimitTest, InterruptedMergeOfPartialTotalsEndsBetweenKeys) {
   }
   ByteVector expected;
   for (const auto& [key_byte, count] : counts) append_total(key_byte, count, expected);
+  aggregation.finish_totals(expected);
   EXPECT_TRUE(output == expected);
-  EXPECT_TRUE(weight == aggregation.weigh_totals(partial_totals));
+  EXPECT_TRUE(weight == aggregation.finish_totals(partial_totals));
   EXPECT_GT(cut_count, 2);
 }
 

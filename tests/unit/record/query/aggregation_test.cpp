@@ -14,6 +14,11 @@ namespace {
 
 Bytes view_as_bytes(std::string_view text) { return std::as_bytes(std::span(text)); }
 
+// Converts partial totals in place, and returns their weight.
+Uint128 finish_totals(const RecordFilter& filter, std::string& totals) {
+  return filter.get_aggregation()->finish_totals(std::as_writable_bytes(std::span(totals)));
+}
+
 // The key is the first `key_length` bytes of a record, and the summed field is the rest.
 pb::SortFilter make_sum_filter(std::size_t record_size, const std::string& type, std::uint32_t key_length = 1,
                                KeyType key_type = pb::KeyField::bytes) {
@@ -49,8 +54,7 @@ std::string add_values(const std::string& type, const std::vector<std::string>& 
   auto* const bytes = reinterpret_cast<std::byte*>(total.data());
   for (int count = 0; count < doubling_count; ++count)
     filter.get_aggregation()->add_totals(std::array<const std::byte*, 2>{bytes, bytes}, bytes);
-  EXPECT_TRUE(filter.get_aggregation()->weigh_totals(view_as_bytes(total)) == tally.projected.checksum
-                                                                                  << doubling_count);
+  EXPECT_TRUE(finish_totals(filter, total) == tally.projected.checksum << doubling_count);
   const pb::SchemaField& field = filter.get_output_schema().fields(1);
   DigitBuffer buffer;
   const Decimal sum = read_number(field, view_field(field, bytes), buffer);
@@ -62,6 +66,38 @@ TEST(AggregationTest, LargestValuesOfTheMostRecordsDoNotOverflow) {
   EXPECT_EQ(add_values("zoned", {std::string(23, '9')}, 48), "28147497671065599999999718525023289344.");
   EXPECT_EQ(add_values("zoned", {"-" + std::string(41, '9')}, 48),
             "-28147497671065599999999999999999999999999718525023289344.");
+}
+
+TEST(AggregationTest, PartialTotalOfEachWidthHoldsTheLargestSumAndAHiddenCount) {
+  for (std::size_t digit_count = 1; digit_count <= kMaxSummandDigitCount; ++digit_count) {
+    pb::SortFilter message = make_sum_filter(1 + digit_count, "zoned");
+    message.mutable_options()->set_counts_records(false);
+    const RecordFilter filter(message);
+    const SumField sum(message.schema(), resolve_field(message.schema(), message.options().sum_fields(0)), 1);
+    EXPECT_LE(sum.get_partial_size() + 2, sum.get_output_field().length()) << digit_count;
+    FilterTally tally;
+    std::string total = combine_records(filter, "k" + std::string(digit_count, '9'), kMiB, tally).at(0);
+    auto* const bytes = reinterpret_cast<std::byte*>(total.data());
+    for (int count = 1; count <= 48; ++count) {
+      filter.get_aggregation()->add_totals(std::array<const std::byte*, 2>{bytes, bytes}, bytes);
+      std::string copy = total;
+      ASSERT_TRUE(finish_totals(filter, copy) == tally.projected.checksum << count) << digit_count;
+    }
+  }
+}
+
+TEST(AggregationTest, ProofWithoutCountNoticesALostKeyWhoseSumIsZero) {
+  pb::SortFilter message = make_sum_filter(3, "decimal");
+  message.mutable_options()->set_counts_records(false);
+  const RecordFilter filter(message);
+  FilterTally tally;
+  std::vector<std::string> totals = combine_records(filter, "a 7b 5b-5c 0", kMiB, tally);
+  ASSERT_EQ(totals.size(), 3);
+  std::vector<Uint128> weights;
+  for (std::string& total : totals) weights.push_back(finish_totals(filter, total));
+  EXPECT_NO_THROW(prove_totals(tally.projected.checksum, weights[0] + weights[1] + weights[2]));
+  EXPECT_THROW(prove_totals(tally.projected.checksum, weights[0] + weights[1]), ProofError);
+  EXPECT_THROW(prove_totals(tally.projected.checksum, weights[0] + weights[2]), ProofError);
 }
 
 TEST(AggregationTest, LimbsOfDifferentSignsBorrowFromEachOther) {
@@ -103,17 +139,16 @@ TEST(CombinerTest, TableOfAnySizeConservesTheWeightAndShrinksAFrequentKey) {
     const std::vector<std::string> totals = combine_records(filter, records, combiner_bytes, tally);
     EXPECT_LE(std::ranges::count_if(totals, [](const auto& total) { return total.starts_with("kk"); }),
               max_frequent_count);
-    std::string output = fmt::to_string(fmt::join(totals, ""));
-    const auto prove_output = [&] {
-      prove_totals(tally.projected.checksum, filter.get_aggregation()->weigh_totals(view_as_bytes(output)));
-    };
     const Tally expected = reference.tally_input(view_as_bytes(records), 0);
-    EXPECT_NO_THROW(prove_output());
-    EXPECT_EQ(reference.tally_totals(view_as_bytes(output), 0), expected);
+    EXPECT_EQ(expected.ordinal_hash, tally.projected.ordinal_hash);
+    std::string output = fmt::to_string(fmt::join(totals, ""));
+    std::string changed_output = output;
+    EXPECT_NO_THROW(prove_totals(tally.projected.checksum, finish_totals(filter, output)));
+    EXPECT_TRUE(reference.tally_totals(view_as_bytes(output), 0).checksum == expected.checksum);
     // The values now belong to another key.
-    output.front() ^= 1;
-    EXPECT_THROW(prove_output(), ProofError);
-    EXPECT_NE(reference.tally_totals(view_as_bytes(output), 0), expected);
+    changed_output.front() ^= 1;
+    EXPECT_THROW(prove_totals(tally.projected.checksum, finish_totals(filter, changed_output)), ProofError);
+    EXPECT_FALSE(reference.tally_totals(view_as_bytes(changed_output), 0).checksum == expected.checksum);
   }
 }
 

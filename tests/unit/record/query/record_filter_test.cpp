@@ -51,6 +51,12 @@ TEST(ConditionTest, BytesTakePaddedTextAndHexDigits) {
   EXPECT_THAT(evaluate_condition("0:3 = X'61'", "a  "), HasSubstr("is not 6 hex digits"));
 }
 
+TEST(ConditionTest, ExponentBeyondTheLimitIsNoFieldName) {
+  for (const char* condition : {"0:1:int-le < 1e9999", "0:1:int-le > -1.5E-1000", "0:1:int-le IN (1e+99999999999)"})
+    EXPECT_THAT(evaluate_condition(condition, "a"), HasSubstr("needs an exponent between -999 and 999"));
+  EXPECT_EQ(evaluate_condition("0:1:int-le < 1e00000000000002", "a"), "true");
+}
+
 TEST(ConditionTest, HexLiteralInListDoesNotChangeTheOtherComparisons) {
   EXPECT_EQ(evaluate_condition("0:2:text IN ('a', X'FFFF')", "a\0"s), "true");
   EXPECT_EQ(evaluate_condition("0:2:text NOT IN (X'FFFF', 'a')", "a\0"s), "false");
