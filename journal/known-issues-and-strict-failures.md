@@ -15,12 +15,33 @@ A start on a snapshot revived revoked tokens, unless a running worker knew a lat
 A false alarm would stop the cluster, and a member's status is neither linearizable nor atomic. So the leader stores an upper bound, and compares a lower bound with it.
 A restored *volume* has its Raft log, and is the same bytes as etcd after a power loss. Only a worker can reveal that.
 
+At first one registered worker sufficed to serve named clients, so a single worker that had missed a revocation revived the token by registering first. The leader now waits for half of
+the workers, of which one knows any revocation that has reached most. Half, unlike a majority, lets a cluster of two serve after a failover with one dead. What remains
+needs half of the workers to miss the revocation, and all others to be down. Jobs do not wait for that quorum, because they must continue on any surviving workers.
+
 The first test restored from a copy of the database file, and got 401 instead of 503: that file lags behind the log, and lacked the token. It now takes a real snapshot.
 
 ## The 24 dangerous issues of 0.5.0
 
-Nine are gone, 13 are limits without evidence, and [the page](../docs/known-issues.md) gives the reason of each. Two remain as defects: rack protection beside a rack
-with most of the workers, and `verify --input` for `--unique` output of records that end with their own CRC-32.
+Eleven are gone, and 13 are limits without evidence. [The page](../docs/known-issues.md) gives the reason of each.
+
+### Rack protection beside a large rack
+
+Above 60% of the workers in one rack, the leader guessed whether a dataset survived a rack by design or by accident, and above 75% it could only refuse a replacement or
+give up the protection. The limit of 75% turned out to be only a matter of cost: a ring may have several workers of one domain, so parity can cross any two racks, and
+so can replicas. Now whatever survives a rack passes that on, and the guess and the limit are gone. Five expected failures pass. The price is that a small first dataset can
+bind a growing history to a copy in a small rack. That ends in a refusal for space, and never in a loss. Hiding such survival from `ls` instead was rejected, because it
+would only have withdrawn the promise.
+
+### `verify` of `--unique` output whose records end with their own CRC-32
+
+| Option | Outcome |
+| --- | --- |
+| Accept only the very input datasets, by their IDs | Rejected. A second upload of the same records could not be verified |
+| A strong hash in every tally | Rejected. It slows every sort, and changes hashes that manifests have stored |
+| The merge hashes a slice's records if its first and last have the same CRC-32 | Chosen. Other inputs pay two CRCs for each slice. The manifest stores the sum only if it covers all records |
+
+The same comparison now covers filtered output, which had the same gap.
 
 ## Fixes that reused a mechanism
 
@@ -36,7 +57,8 @@ with most of the workers, and `verify --input` for `--unique` output of records 
 
 A lenient expected failure asserts nothing, but a strict one whose defect needs a race would fail CI by chance. `harness/attempts.py` starts such a test over with new fixtures if it passes,
 and fails it only after ten passes in a row. In five rounds of those tests, at load averages of 80 to 400, 4 of 84 attempts passed, and at most 2 of 7 for one test. The same happens if a test finds that its own fault came too late, which it must decide before its assertions. A failed assertion is never repeated.
-The two expected failures of the long chaos runs stay lenient, because their faults are random. CI skips them.
+The two long chaos runs that excused late jobs are now ordinary tests of everything else, and their defects have deterministic expected failures: the queue behind a scrub, and
+the encoding that a failover restarts. The defect of the third lenient one [is fixed](bugs/fetch-from-a-stalled-disk.md).
 
 | Test with a fault in a window | Passes of the sort at the kill, with a delay of 0, 1 and 2 s | Starts over above |
 | --- | --- | --- |
@@ -51,3 +73,6 @@ The two expected failures of the long chaos runs stay lenient, because their fau
 The redesign of exports, job IDs and tokens was to remove 3,000 lines more than it added, and removed about none. A search for functions, members and proto fields without a user found only one helper of tests, and fields
 that the checksum of a file of 0.5.0 covers. `duplicates` found no copied logic. What is left of the old mechanisms reads what earlier releases have stored: dated tokens, `ID.2` attempts, and plain exports with their backups. The estimate had
 assumed that those could be dropped. They can go when upgrades from 0.5.0 no longer need to work.
+
+All 192 pairs that `duplicates` lists since 0.5.0 were sorted by kind. 187 match only in shape, and nearly all of those are fields of messages, lists of constants or the heads of headers. The identical ones are an enumeration
+that two stored messages share, declarations, and the set-up of tests, which now has helpers.

@@ -33,5 +33,5 @@ limit already.
 **Cost.** Eight bytes in the job's record for each dataset, and about 50 bytes of a worker's memory for each file.
 
 **Tests.** The three `test_new_leader_continues_*` in test_repair_progress.py. Expected failures:
-`test_job_overtakes_a_scrub_without_a_memory_reserve` without a deadline, and
-`test_large_sorts_with_priorities_starve_no_job`, which excuses only hangs.
+`test_job_overtakes_a_scrub_without_a_memory_reserve` without a deadline.
+`test_history_is_exact_while_urgent_sorts_delay_other_jobs` has the priorities, and excuses only late jobs.

@@ -31,5 +31,5 @@ disk at once, and no repair held them up.
   its parity, which then took 31 s. Each new leader also preempted it again for a job that lacked space, because a leader
   learns of that shortage only by starting the job.
 
-Storing the progress of an encoding was not tried. `full_disks` keeps the 3 MB/s of 0.4.1, and the slower link is the expected
-failure `test_jobs_over_a_very_slow_link_end_despite_failovers`, which excuses only hangs.
+Storing the progress of an encoding was not tried. `full_disks` keeps the 3 MB/s of 0.4.1, and the slower link is in
+`test_history_is_exact_over_a_very_slow_link_despite_failovers`, which excuses only late jobs. `test_new_leader_continues_an_encoding` is the expected failure.

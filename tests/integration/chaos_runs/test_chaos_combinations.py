@@ -15,16 +15,10 @@ SELECTED_COMBINATIONS = COMBINATIONS + (LONG_RUN_COMBINATIONS if FAULT_COUNT > S
 HANG_PATTERN = re.compile(r"seed=\d+ check_termination: (the client hung: |job_id=\S+ did not end)")
 
 
-class HangError(Exception):
-    """The only violations of a history are clients or jobs that did not end in time."""
-
-
 def check_long_run(directory, combination):
-    """Raises HangError, which an expected failure may excuse, or AssertionError for any other violation."""
+    """Fails for any violation other than a client or a job that did not end in time."""
     violations = list_violations(record_combination(directory / f"seed-{SEED}", combination, SEED, FAULT_COUNT))
     assert all(map(HANG_PATTERN.match, violations)), "\n".join(violations)
-    if violations:
-        raise HangError("\n".join(violations))
 
 
 @pytest.mark.slow
@@ -40,13 +34,13 @@ def test_history_is_exact_under_lasting_faults(tmp_path, combination):
 
 @pytest.mark.slow
 @pytest.mark.skipif(FAULT_COUNT <= SHORT_RUN_FAULT_COUNT, reason="only in long runs")
-@pytest.mark.xfail(strict=False, raises=HangError, reason="without a memory reserve, urgent sorts starve other jobs")
-def test_large_sorts_with_priorities_starve_no_job(tmp_path):
+def test_history_is_exact_while_urgent_sorts_delay_other_jobs(tmp_path):
+    """Priorities may delay a job for any time. test_repair_progress.py has the expected failure for the scrub."""
     check_long_run(tmp_path, replace(LONG_RUN_COMBINATIONS[0], is_shared=True))
 
 
 @pytest.mark.slow
 @pytest.mark.skipif(FAULT_COUNT <= SHORT_RUN_FAULT_COUNT, reason="only in long runs")
-@pytest.mark.xfail(strict=False, raises=HangError, reason="a sort may keep a slow worker, or restart its encoding")
-def test_jobs_over_a_very_slow_link_end_despite_failovers(tmp_path):
+def test_history_is_exact_over_a_very_slow_link_despite_failovers(tmp_path):
+    """Jobs may end late. test_encoding_failover.py has the expected failure for that."""
     check_long_run(tmp_path, replace(COMBINATIONS[-1], slow_link_bandwidth="300kB/s"))

@@ -4,6 +4,9 @@ import mmap
 import os
 import struct
 from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from harness.stored_files import list_locations
 
 # Less than the size of any checksummed block.
 STRIDE_BYTES = 4093
@@ -62,3 +65,12 @@ def create_mapped_file(path, data):
         mapping = mmap.mmap(file.fileno(), len(data))
     mapping[:] = data
     return mapping
+
+
+def put_with_read_only_bad_block(cluster, image, records):
+    """Puts the dataset "data", corrupts its first replica, which must lie on `image`, and makes that read-only."""
+    cluster.put_bytes("data", records)
+    path = Path(list_locations(cluster)[0][0]["path"])
+    assert image.mount_point in path.parents
+    flip_byte(path, 7)
+    image.remount_read_only()

@@ -57,5 +57,10 @@ def wait_for_repair_job(cluster):
     )[0]
 
 
+def count_read_bytes(status):
+    """Returns what the disks have read for the job of `status`, in the term of the current leader."""
+    return sum(int(disk["bytes_read"]) for node in status.get("nodes", []) for disk in node["disks"])
+
+
 def wait_for_phase(cluster, job_id, phase):
     cluster.wait_for_status(job_id, lambda status: status["phase"] == phase, f"phase={phase}")

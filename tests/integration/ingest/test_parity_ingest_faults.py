@@ -26,6 +26,10 @@ def use_resized_disks(cluster, disks, size_bytes):
         yield cluster.start()
 
 
+def use_100_mb_disks(cluster):
+    return use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000)
+
+
 def sum_available_bytes(cluster):
     return sum(node["disks"][0]["available_bytes"] for node in cluster.list_nodes().values())
 
@@ -64,7 +68,7 @@ def test_put_survives_the_loss_of_a_target_although_one_disk_is_nearly_full(star
 
 def test_second_replicas_of_an_open_stream_leave_room_for_a_later_put(start_cluster):
     cluster = start_cluster(nodes=5, disks=1)
-    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+    with use_100_mb_disks(cluster):
         stream = start_stream_put(cluster, "stream", "stream", "--parity")
         stream.process.stdin.write(RECORDS * 7)
         try:
@@ -87,7 +91,7 @@ def test_put_succeeds_after_a_later_job_has_taken_the_space_of_its_second_replic
         "generate": ["--records", 3_900_000, "--replicas", 1],
         "import": ["--glob", "later", "--parity", "--trailer-bytes", 150_000_000],
     }
-    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+    with use_100_mb_disks(cluster):
         stream = start_stream_put(cluster, "stream", "stream", "--parity")
         stream.process.stdin.write(RECORDS * 6)
         wait_until(lambda: sum_available_bytes(cluster) < 390_000_000, "the second replicas have taken the space")
@@ -128,7 +132,7 @@ def test_put_encodes_before_an_earlier_job_that_waits_for_its_second_replicas(
 def test_stream_of_one_record_leaves_the_second_replicas(start_cluster, tmp_path):
     cluster = start_cluster(nodes=5, disks=1, failure_timeout="3s", disk_bandwidth="500MB/s")
     (tmp_path / "records").write_bytes(RECORDS * 7)
-    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+    with use_100_mb_disks(cluster):
         cluster.throttle(4, 0, "500kB/s")
         client = cluster.spawn("put", "input", tmp_path / "records", "--parity", "--job-id", "upload")
         wait_until(lambda: sum_available_bytes(cluster) < 410_000_000, "most files are written")
@@ -140,7 +144,7 @@ def test_stream_of_one_record_leaves_the_second_replicas(start_cluster, tmp_path
 
 def test_job_that_does_not_fit_without_the_second_replicas_leaves_them(start_cluster):
     cluster = start_cluster(nodes=5, disks=1, failure_timeout="3s")
-    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+    with use_100_mb_disks(cluster):
         cluster.run("generate", "old", "--records", 1_000_000)
         client = start_stream_put(cluster, "input", "upload", "--parity")
         client.process.stdin.write(RECORDS * 2)
@@ -154,7 +158,7 @@ def test_job_that_does_not_fit_without_the_second_replicas_leaves_them(start_clu
 
 def test_job_that_also_needs_the_space_of_a_reservation_gets_the_second_replicas(start_cluster):
     cluster = start_cluster(nodes=5, disks=1)
-    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+    with use_100_mb_disks(cluster):
         stream = start_stream_put(cluster, "stream", "stream", "--parity")
         stream.process.stdin.write(RECORDS * 6)
         wait_until(lambda: sum_available_bytes(cluster) < 390_000_000, "the second replicas have taken the space")
@@ -172,7 +176,7 @@ def test_job_that_also_needs_the_space_of_a_reservation_gets_the_second_replicas
 def test_job_that_waits_for_a_reservation_leaves_the_second_replicas(start_cluster):
     """The job lacks about 140 MB until "other" ends, and nothing afterwards. The second replicas have 20 MB."""
     cluster = start_cluster(nodes=5, disks=1, failure_timeout="3s")
-    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+    with use_100_mb_disks(cluster):
         stream = start_stream_put(cluster, "stream", "stream", "--parity")
         stream.process.stdin.write(RECORDS * 2)
         wait_until(lambda: sum_available_bytes(cluster) < 475_000_000, "most files are written")
@@ -198,7 +202,7 @@ def test_job_that_waits_for_a_reservation_leaves_the_second_replicas(start_clust
 ])
 def test_release_keeps_the_intact_replica(start_cluster, fault):
     cluster = start_cluster(nodes=5, disks=1, disk_bandwidth="500MB/s")
-    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+    with use_100_mb_disks(cluster):
         stream = start_stream_put(cluster, "stream", "stream", "--parity")
         stream.process.stdin.write(RECORDS * 6)
         wait_until(lambda: sum_available_bytes(cluster) < 390_000_000, "the second replicas have taken the space")
@@ -225,7 +229,7 @@ def test_release_keeps_the_intact_replica(start_cluster, fault):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the allocations of a put do not survive a failover")
 def test_new_leader_releases_second_replicas(start_cluster):
     cluster = start_cluster(nodes=5, disks=1)
-    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+    with use_100_mb_disks(cluster):
         stream = start_stream_put(cluster, "stream", "stream", "--parity")
         stream.process.stdin.write(RECORDS * 6)
         wait_until(lambda: sum_available_bytes(cluster) < 390_000_000, "the second replicas have taken the space")
@@ -240,7 +244,7 @@ def test_new_leader_releases_second_replicas(start_cluster):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="second replicas get only a sixth of the free space")
 def test_put_on_small_disks_survives_the_loss_of_finished_files(start_cluster):
     cluster = start_cluster(nodes=5, disks=1, failure_timeout="3s")
-    with use_resized_disks(cluster, [cluster.list_disks(index)[0] for index in range(5)], 100_000_000):
+    with use_100_mb_disks(cluster):
         client = start_stream_put(cluster, "input", "put", "--parity")
         client.process.stdin.write(RECORDS * 14)
         wait_until(lambda: len({path.name for path in cluster.directory.glob("worker-*/disk-0/data/*/*.dat")}) >= 32,

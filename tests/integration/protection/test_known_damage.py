@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from harness.api import Api
 from harness.backups import restore_under_new_prefix, run_catalog_command
-from harness.corruption import create_mapped_file, flip_byte
+from harness.corruption import create_mapped_file, flip_byte, put_with_read_only_bad_block
 from harness.disk_images import use_disk_images
 from harness.program import EXIT_FAILED
 from harness.records import assert_same_records, make_records, sort_records
@@ -50,11 +50,7 @@ def test_damage_that_get_has_met_outlasts_a_restart_of_all_processes(cluster, da
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_bad_block_on_a_read_only_disk_stays_known(cluster, has_failover):
     with use_disk_images(cluster, [cluster.list_disks(0)[0]]) as (image,):
-        cluster.put_bytes("data", RECORDS)
-        path = Path(list_locations(cluster)[0][0]["path"])
-        assert image.mount_point in path.parents
-        flip_byte(path, 7)
-        image.remount_read_only()
+        put_with_read_only_bad_block(cluster, image, RECORDS)
         cluster.get_bytes("data")
         wait_until(lambda: get_condition(cluster) == ("degraded", 0), "the damage is known")
         cluster.restart("worker", 0)

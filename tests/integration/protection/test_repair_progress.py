@@ -10,7 +10,7 @@ from harness.exports import count_started_tasks, wait_for_tasks
 from harness.program import EXIT_FAILED
 from harness.records import assert_same_records, make_records
 from harness.small_disks import use_small_disks
-from harness.stored_files import get_condition, list_data_files, set_repair_delay, wait_for_repair_job
+from harness.stored_files import count_read_bytes, get_condition, list_data_files, set_repair_delay, wait_for_repair_job
 from harness.waiting import wait_until
 
 RECORDS = make_records(60_000)
@@ -174,10 +174,6 @@ def test_new_leader_continues_a_scrub_inside_a_dataset(cluster):
     cluster.restart("coordinator", 0)
     cluster.throttle(3, 0, "1GB/s")
     assert not has_read_its_files(cluster.run_json("wait", "scrub"))
-
-
-def count_read_bytes(status):
-    return sum(int(disk["bytes_read"]) for node in status["nodes"] for disk in node["disks"])
 
 
 def test_new_leader_continues_the_record_check_of_a_scrub(cluster):

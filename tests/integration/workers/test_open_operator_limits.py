@@ -3,15 +3,14 @@
 import shutil
 import subprocess
 from contextlib import suppress
-from pathlib import Path
 
 import pytest
 from harness.backups import restore_under_new_prefix, run_catalog_command
-from harness.corruption import flip_byte
+from harness.corruption import put_with_read_only_bad_block
 from harness.disk_images import use_disk_images
 from harness.exports import restart_with_permission_checks
 from harness.records import make_records
-from harness.stored_files import get_condition, list_data_files, list_locations, set_repair_delay
+from harness.stored_files import get_condition, list_data_files, set_repair_delay
 from harness.waiting import wait_until
 
 RECORDS = make_records(60_000)
@@ -63,11 +62,7 @@ def test_restore_does_not_mark_a_repaired_replica(start_cluster, tmp_path):
     cluster = start_cluster(nodes=2, disks=2)
     set_repair_delay(cluster, "1h")
     with use_disk_images(cluster, [cluster.list_disks(0)[0]]) as (image,):
-        cluster.put_bytes("data", RECORDS)
-        path = Path(list_locations(cluster)[0][0]["path"])
-        assert image.mount_point in path.parents
-        flip_byte(path, 7)
-        image.remount_read_only()
+        put_with_read_only_bad_block(cluster, image, RECORDS)
         cluster.run("get", "data", tmp_path / "output")
         wait_until(lambda: get_condition(cluster) == ("degraded", 0), "the leader knows the bad block")
         # These commit the worker's record, which has the bad block.
