@@ -93,7 +93,7 @@ The remedy seemed to be to place the input by the disks' rates when it is writte
 
 ## Measurements
 
-[Performance](../docs/performance.md#slow-disks) has the table. Each figure is one verified run, and they come from several builds of this day.
+[The figures of 0.5.0](performance-0.5.0.md#slow-disks) have the table. Each figure is one verified run, and they come from several builds of this day.
 Release 0.3.0 took 67.4 and 67.6 s without a fault, and 49.3 s for the merge into a history.
 
 Rates that were left over from unthrottled work made a healthy sort take 71.9 s. After the fix, it takes 67.1 and 68.0 s.
