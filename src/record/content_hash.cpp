@@ -53,12 +53,13 @@ std::uint64_t compute_content_hash(Bytes records, std::size_t record_size, std::
   return sum;
 }
 
-std::uint64_t compute_multiset_hash(Bytes records, std::size_t record_size) {
-  std::uint64_t sum = 0;
+Tally tally_contents(Bytes records, std::size_t record_size, std::uint64_t first_ordinal) {
+  Tally tally;
   for (; records.size() >= record_size; records = records.subspan(record_size)) {
-    sum += hash_record(records.first(record_size), /*ordinal=*/0);
+    const std::uint64_t hash = hash_record(records.first(record_size), /*ordinal=*/0);
+    tally += {1, hash, mix_bits(mix_bits(first_ordinal + tally.record_count + 1) + hash)};
   }
-  return sum;
+  return tally;
 }
 
 }  // namespace pipesort::record

@@ -35,7 +35,7 @@ struct ScanPart {
   std::uint64_t record_count = 0;
   std::optional<record::OrderChecker> checker;
   record::Tally tally;
-  std::uint64_t multiset_hash = 0;
+  record::Tally content_tally;
   // Null unless the task has one.
   const record::ReferenceFilter* filter = nullptr;
   record::Tally reference_tally;
@@ -89,7 +89,8 @@ void locate_violation(const pb::Section& section, const std::function<void()>& c
 void add_reference_tally(const pb::ScanTask& scan, const pb::Section& section, Bytes records,
                          std::uint64_t record_index, ScanPart& part) try {
   const std::uint64_t ordinal = section.first_ordinal() + record_index;
-  part.reference_tally += scan.has_applied_filter() ? part.filter->tally_input(records, ordinal)
+  record::Tally* const content_tally = scan.tallies_contents() ? &part.content_tally : nullptr;
+  part.reference_tally += scan.has_applied_filter() ? part.filter->tally_input(records, ordinal, content_tally)
                                                     : part.filter->tally_totals(records, ordinal);
 } catch (const record::InvalidKeyError& error) {
   throw record::InvalidKeyError(error.get_ordinal() - section.first_ordinal() + section.first_record(), error.what());
@@ -120,7 +121,8 @@ void scan_part(TaskRun& run, storage::PartitionReader::Options options, const pb
     }
     if (scan.hashes_order())
       part.tally.ordinal_hash += record::compute_content_hash(records, record_size, record_index);
-    if (scan.hashes_multiset()) part.multiset_hash += record::compute_multiset_hash(records, record_size);
+    if (scan.tallies_contents() && part.filter == nullptr)
+      part.content_tally += record::tally_contents(records, record_size, section.first_ordinal() + record_index);
     if (section.has_first_ordinal()) {
       part.tally.add_consecutive(records, record_size, section.first_ordinal() + record_index);
     } else {
@@ -156,12 +158,12 @@ pb::SectionResult scan_section(TaskRun& run, const pb::Section& section, const r
     if (total.checker) locate_violation(section, [&] { total.checker->append(part.checker.value()); });
     total.tally += part.tally;
     total.reference_tally += part.reference_tally;
-    total.multiset_hash += part.multiset_hash;
+    total.content_tally += part.content_tally;
   }
   pb::SectionResult result;
   result.set_index(section.index());
   *result.mutable_tally() = total.tally.to_message();
-  result.set_multiset_hash(total.multiset_hash);
+  if (total.content_tally.record_count > 0) *result.mutable_content_tally() = total.content_tally.to_message();
   if (filter != nullptr) *result.mutable_reference_tally() = total.reference_tally.to_message();
   if (total.checker) {
     result.set_first_key(total.checker->get_first_key());
