@@ -1139,8 +1139,8 @@ components:
         source_fingerprints: {type: object, additionalProperties: {$ref: "#/components/schemas/Id"}}
         parity_count: {type: integer, minimum: 0}
         parity_unit_record_count: {type: integer, format: int64, minimum: 0}
-        keeps_rack_protection: {type: boolean, description: "It has replaced a dataset that survived the loss of a rack, so it crosses racks even if that takes more space."}
-        had_balanced_racks: {type: boolean, description: "It was published or repaired while no rack had over 60% of the workers, so its rack protection is no accident."}
+        keeps_rack_protection: {type: boolean, description: "It, or a dataset that it has replaced, survived the loss of a rack, so it crosses racks even if that takes more space."}
+        had_balanced_racks: {type: boolean, description: "It was published or repaired while most workers had a rack."}
     KeyIndex:
       description: "Every stride_record_count-th key of consecutive records of a sorted partition."
       type: object

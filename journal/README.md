@@ -197,6 +197,7 @@ called the accumulator.
 - [scaling-one-machine](scaling-one-machine.md): 1,000 workers on one machine.
 - [measurements-0.2.0](measurements-0.2.0.md): All benchmark tables of release 0.2.0.
 - [measurements-0.3.0](measurements-0.3.0.md): The headline figures of release 0.3.0.
+- [performance-0.5.0](performance-0.5.0.md): The figures that releases 0.4.0 to 0.5.0 have measured.
 - [performance-0.3.0](performance-0.3.0.md): All figures of the manual of release 0.3.0.
 - [small-clusters-0.4.0](small-clusters-0.4.0.md): Times and peak memory of sorts on 8 and 16 workers.
 - [comparison-0.3.0-0.4.0](comparison-0.3.0-0.4.0.md): Wall time and CPU time of healthy sorts, alternating between the two releases.

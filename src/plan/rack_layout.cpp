@@ -49,10 +49,7 @@ std::optional<DomainIndexes> halve_racks(std::span<const NodeLocation> nodes, Ra
     max_rack_size = std::max(max_rack_size, half_sizes[0] + half_sizes[1]);
     half_count += std::min(half_sizes.size(), domains.size());
   }
-  if (policy == RackPolicy::kRequiredSpread &&
-      static_cast<double>(max_rack_size) <= kMaxKeptRackFraction * static_cast<double>(nodes.size())) {
-    return half_indexes;
-  }
+  if (policy == RackPolicy::kRequiredSpread) return half_indexes;
   // Domains with several nodes can make the halves of small racks unequal, which costs only space.
   if (max_rack_size * (storage::kMaxRingDomainCount / storage::kMaxParityCount) <= nodes.size()) return half_indexes;
   const std::size_t domain_count = half_indexes.size();

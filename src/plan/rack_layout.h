@@ -12,8 +12,6 @@ namespace pipesort::plan {
 // The replicas of a larger rack stay in it, because the others would get too many. This leaves two equal racks some
 // room for lost nodes.
 inline constexpr double kMaxReplicatedRackFraction = 0.6;
-// The limit for a dataset with keeps_rack_protection. One lost node takes no cluster from the limit above beyond it.
-inline constexpr double kMaxKeptRackFraction = 0.75;
 
 struct NodeLocation {
   std::string_view failure_domain;
@@ -37,7 +35,7 @@ inline RackPolicy get_rack_policy(bool is_rack_local, bool keeps_rack_protection
 
 // Returns whether groups of `nodes` can survive the loss of any rack in nearly the same space. That holds if no rack
 // has more than an eighth of the nodes, and still after one of those racks, or a tenth of the nodes, is lost.
-// Under kRequiredSpread it suffices that no rack exceeds kMaxKeptRackFraction.
+// Under kRequiredSpread it suffices that there are two racks.
 bool can_spread_over_racks(std::span<const NodeLocation> nodes, RackPolicy policy = RackPolicy::kSpread);
 
 // Returns whether there are several racks, and nearly all nodes are in racks with enough failure domains for a group.

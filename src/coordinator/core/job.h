@@ -22,9 +22,6 @@ using TaskId = std::uint64_t;
 // been recorded in WorkerInfo::bad_file_ids already. A callback may start and release tasks, its own included.
 using TaskCallback = std::function<void(const pb::TaskReport&)>;
 
-// Holding a ManifestPointer from a JobContext does not pin the dataset.
-using ManifestPointer = std::shared_ptr<const pb::Manifest>;
-
 using InsufficientSpaceError = CodedError<ErrorCode::kRefused, struct InsufficientSpaceErrorTag>;
 
 // The coordinator's services for one job.

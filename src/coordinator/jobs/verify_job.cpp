@@ -5,6 +5,7 @@
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/dataset_scan.h"
 #include "coordinator/jobs/join_check.h"
+#include "record/content_hash.h"
 #include "record/query/aggregation.h"
 #include "record/schema/schema.h"
 #include "storage/files/manifest_layout.h"
@@ -18,12 +19,6 @@ record::Tally add_tallies(const std::vector<ScanSummary>& summaries,
   record::Tally total;
   for (const ScanSummary& summary : summaries) total += summary.*tally;
   return total;
-}
-
-// Records that end with their own CRC-32 all have the same one, so their checksum says nothing about their content.
-bool may_have_equal_crcs(const pb::DatasetHeader& header) {
-  const record::Tally tally = record::Tally::from_message(header.tally());
-  return header.has_checksum() && tally.record_count > 0 && tally.checksum % tally.record_count == 0;
 }
 
 // Rereads a dataset, and compares it with its manifest and with the inputs that it was sorted from.
@@ -43,9 +38,9 @@ class VerifyJob final : public Job {
     }
     if (inputs_.size() == 2 && request.inputs(0) == request.inputs(1) && !dataset_->has_join())
       throw InvalidInputError("input {} is listed twice", request.inputs(0));
-    if (needs_multiset_hash() && !input_scans_.empty()) {
-      scan_.enable_multiset_hash();
-      for (DatasetScan& scan : input_scans_) scan.enable_multiset_hash();
+    if (needs_content_tally() && !input_scans_.empty()) {
+      scan_.enable_content_tally();
+      for (DatasetScan& scan : input_scans_) scan.enable_content_tally();
     }
     if (dataset_->has_filter() && !inputs_.empty()) {
       for (DatasetScan& scan : input_scans_) scan.set_applied_filter(dataset_->filter());
@@ -72,7 +67,7 @@ class VerifyJob final : public Job {
     scan_.start([this](const std::vector<ScanSummary>& summaries) {
       tally_ = add_tallies(summaries);
       totals_tally_ = add_tallies(summaries, &ScanSummary::reference_tally);
-      for (const ScanSummary& summary : summaries) multiset_hash_difference_ += summary.multiset_hash;
+      content_tally_ = add_tallies(summaries, &ScanSummary::content_tally);
       compare_with_manifest(summaries);
       compare_with_inputs();
     });
@@ -97,15 +92,16 @@ class VerifyJob final : public Job {
  private:
   bool has_sums() const { return record::Aggregation::is_needed(dataset_->filter().options()); }
 
-  // Only a tally remains of the records that a sort has dropped.
-  bool needs_multiset_hash() const {
-    return may_have_equal_crcs(dataset_->header()) && dataset_->header().dropped_tally().record_count() == 0 &&
-           !dataset_->has_filter();
+  bool needs_content_tally() const {
+    const pb::DatasetHeader& header = dataset_->header();
+    if (header.dropped_tally().record_count() > 0) return dataset_->has_input_content_tally();
+    return header.has_checksum() && !has_sums() &&
+           record::may_have_equal_crcs(record::Tally::from_message(header.tally()));
   }
 
   bool needs_scan(const pb::Manifest& input) const {
     return !input.header().has_checksum() || dataset_->has_input_ordinal_hash() || dataset_->has_filter() ||
-           needs_multiset_hash();
+           needs_content_tally();
   }
 
   void compare_with_manifest(const std::vector<ScanSummary>& summaries) const {
@@ -150,14 +146,16 @@ class VerifyJob final : public Job {
 
   void scan_inputs(std::list<DatasetScan>::iterator scan) {
     if (scan == input_scans_.end() && has_sums()) {
-      if (totals_tally_ == input_tally_) return context_.succeed();
-      throw ProofError("{} does not have the totals of {}", subject_, input_subject_);
+      if (totals_tally_.checksum != input_tally_.checksum)
+        throw ProofError("{} does not have the totals of {}", subject_, input_subject_);
+      // This covers the keys whose sums are all zero.
+      if (dataset_->input_ordinal_hash() == input_tally_.ordinal_hash) return context_.succeed();
+      throw ProofError("{} has the sums of {}, but was computed from records with other keys", subject_,
+                       input_subject_);
     }
     if (scan == input_scans_.end()) {
       compare_input_tally(input_tally_, /*has_checksum=*/true);
-      if (multiset_hash_difference_ != 0) {
-        throw ProofError("{} has the checksum of {}, but other records", subject_, input_subject_);
-      }
+      if (needs_content_tally()) compare_contents();
       return context_.succeed();
     }
     context_.set_phase("scan_input");
@@ -166,7 +164,7 @@ class VerifyJob final : public Job {
           scanned_input_count_ += add_tallies(summaries).record_count;
           input_tally_ +=
               add_tallies(summaries, dataset_->has_filter() ? &ScanSummary::reference_tally : &ScanSummary::tally);
-          for (const ScanSummary& summary : summaries) multiset_hash_difference_ -= summary.multiset_hash;
+          input_content_tally_ += add_tallies(summaries, &ScanSummary::content_tally);
           scan_inputs(std::next(scan));
         },
         /*first_ordinal=*/scanned_input_count_);
@@ -183,6 +181,15 @@ class VerifyJob final : public Job {
     if (has_checksum) compare_input_order(input_tally);
   }
 
+  void compare_contents() const {
+    const bool has_larger_input = input_content_tally_.record_count != content_tally_.record_count;
+    const record::Tally expected =
+        has_larger_input ? record::Tally::from_message(dataset_->input_content_tally()) : content_tally_;
+    if (input_content_tally_.checksum != expected.checksum)
+      throw ProofError("{} has the checksum of {}, but other records", subject_, input_subject_);
+    if (has_larger_input && input_content_tally_.ordinal_hash != expected.ordinal_hash) refuse_input_order();
+  }
+
   // The sort has proven its choice of records for one order of the input.
   void compare_input_order(const record::Tally& input_tally) const {
     if (!dataset_->has_input_ordinal_hash()) {
@@ -194,7 +201,10 @@ class VerifyJob final : public Job {
       hashes = storage::list_equivalent_ordinal_hashes(*inputs_[0], dataset_->header().key());
     hashes.push_back(input_tally.ordinal_hash);
     const auto& sorted_hashes = dataset_->equivalent_ordinal_hashes();
-    if (std::ranges::find_first_of(hashes, sorted_hashes) != hashes.end()) return;
+    if (std::ranges::find_first_of(hashes, sorted_hashes) == hashes.end()) refuse_input_order();
+  }
+
+  [[noreturn]] void refuse_input_order() const {
     throw ProofError("{} was sorted from the records of {} in another order, so unique={} may have kept other records",
                      subject_, input_subject_, pb::UniqueMode_Name(dataset_->header().unique()));
   }
@@ -214,8 +224,9 @@ class VerifyJob final : public Job {
   // If the dataset has a filter, these are the results of record::ReferenceFilter.
   record::Tally input_tally_;
   record::Tally totals_tally_;
-  // That of the dataset minus those of the scanned inputs.
-  std::uint64_t multiset_hash_difference_ = 0;
+  // Empty unless needs_content_tally().
+  record::Tally content_tally_;
+  record::Tally input_content_tally_;
   std::optional<record::Tally> tally_;
 };
 

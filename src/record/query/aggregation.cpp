@@ -45,13 +45,19 @@ Aggregation::Aggregation(const pb::RecordFilter& message, const pb::Schema& sche
     if (sum.get_limb_count() > 1) limb_factors_.push_back(limb_factors_.back() * SumField::kLimbBase);
   }
   if (has_count_) {
+    count_offset_ = output_schema_.record_size();
     pb::SchemaField count;
     count.set_name("count");
     count.set_length(sizeof(std::uint64_t));
     count.set_type(pb::SchemaField::uint_be);
     add_output_field(std::move(count));
-    limb_factors_.push_back(make_factor());
+  } else {
+    const SumField& sum = sums_.front();
+    count_offset_ = sum.get_output_field().offset() + sum.get_partial_size();
+    count_size_ = std::min(count_size_, sum.get_output_field().length() - sum.get_partial_size());
   }
+  // The shift makes the weight independent of the bytes of the count that are not stored.
+  limb_factors_.push_back(make_factor() << (has_count_ ? 0 : 8 * (sizeof(Uint128) - count_size_)));
   validate_record_size(output_schema_.record_size());
   validate_schema(output_schema_);
   if (std::ranges::any_of(input_key_, has_several_spellings)) key_format_.emplace(key_length_, output_key_);
@@ -101,28 +107,23 @@ void Aggregation::read_input_values(const std::byte* record, std::uint64_t ordin
       throw InvalidKeyError(ordinal, sum.describe_refused_value(input_schema_, record));
     limbs += sum.get_limb_count();
   }
-  if (has_count_) *limbs = 1;
+  *limbs = 1;
 }
 
-void Aggregation::read_total_values(const std::byte* total, Limb* limbs) const {
+void Aggregation::read_partial_values(const std::byte* total, Limb* limbs) const {
   for (const SumField& sum : sums_) {
-    sum.read_output(total, limbs);
+    sum.read_partial(total, limbs);
     limbs += sum.get_limb_count();
   }
-  if (!has_count_) return;
-  std::uint64_t count = 0;
-  std::memcpy(&count, total + output_schema_.record_size() - sizeof count, sizeof count);
-  *limbs = be64toh(count);
+  *limbs = load_limb({total + count_offset_, count_size_});
 }
 
-void Aggregation::write_values(const Limb* limbs, std::byte* total) const {
+void Aggregation::write_partial_values(const Limb* limbs, std::byte* total) const {
   for (const SumField& sum : sums_) {
-    sum.write_output(limbs, total);
+    sum.write_partial(limbs, total);
     limbs += sum.get_limb_count();
   }
-  if (!has_count_) return;
-  const std::uint64_t count = htobe64(static_cast<std::uint64_t>(*limbs));
-  std::memcpy(total + output_schema_.record_size() - sizeof count, &count, sizeof count);
+  store_limb(*limbs, {total + count_offset_, count_size_});
 }
 
 void Aggregation::add_totals(std::span<const std::byte* const> totals, std::byte* sum) const {
@@ -130,17 +131,27 @@ void Aggregation::add_totals(std::span<const std::byte* const> totals, std::byte
   Limbs values;
   std::fill_n(sums.begin(), get_limb_count(), 0);
   for (const std::byte* total : totals) {
-    read_total_values(total, values.data());
+    read_partial_values(total, values.data());
     for (std::size_t index = 0; index < get_limb_count(); ++index) sums[index] += values[index];
   }
-  write_values(sums.data(), sum);
+  write_partial_values(sums.data(), sum);
 }
 
-Uint128 Aggregation::weigh_totals(Bytes totals) const {
+Uint128 Aggregation::finish_totals(MutableBytes totals) const {
   Uint128 weight = 0;
   Limbs values;
   for (; !totals.empty(); totals = totals.subspan(output_schema_.record_size())) {
-    read_total_values(totals.data(), values.data());
+    read_partial_values(totals.data(), values.data());
+    Limb* limbs = values.data();
+    for (const SumField& sum : sums_) {
+      sum.write_output(limbs, totals.data());
+      sum.read_output(totals.data(), limbs);
+      limbs += sum.get_limb_count();
+    }
+    if (has_count_) {
+      std::uint64_t count = htobe64(static_cast<std::uint64_t>(*limbs));
+      std::memcpy(&totals[count_offset_], &count, sizeof count);
+    }
     weight += compute_weight(hash_key(totals.data()), values.data());
   }
   return weight;

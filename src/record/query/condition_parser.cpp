@@ -33,8 +33,9 @@ template <OperandKind kKind, char kQuote>
 struct Quoted : seq<one<kQuote>, Value<kKind, star<sor<two<kQuote>, not_one<kQuote>>>>, must<ClosingQuote>> {};
 
 struct Position : seq<plus<digit>, one<':'>, plus<digit>, opt<one<':'>, plus<sor<alpha, one<'-'>>>>> {};
+
 struct Number : seq<opt<one<'+', '-'>>, sor<seq<plus<digit>, opt<one<'.'>, star<digit>>>, seq<one<'.'>, plus<digit>>>,
-                    opt<one<'e', 'E'>, opt<one<'+', '-'>>, rep_min_max<1, 3, digit>>, not_at<NameCharacter>> {};
+                    opt<one<'e', 'E'>, opt<one<'+', '-'>>, plus<digit>>, not_at<NameCharacter>> {};
 struct Name : seq<not_at<one<'-', '.'>>, star<sor<digit, one<'-', '.'>>>, plus<NameCharacter>> {};
 struct Operand : Token<sor<Quoted<OperandKind::kText, '\''>, Quoted<OperandKind::kQuotedField, '"'>,
                            seq<one<'x', 'X'>, Quoted<OperandKind::kHex, '\''>>, Value<OperandKind::kField, Position>,
@@ -116,6 +117,14 @@ struct State {
   std::size_t depth = 0;
 };
 
+// A literal is expanded to its digits, so its exponent needs a limit.
+void validate_exponent(const ConditionOperand& number) {
+  constexpr std::size_t kMaxDigitCount = 3;
+  const std::size_t offset = number.text.find_first_not_of("eE+-0", number.text.find_first_of("eE"));
+  if (offset == std::string::npos || number.text.size() - offset <= kMaxDigitCount) return;
+  throw InvalidInputError("the number at position {} needs an exponent between -999 and 999", number.position);
+}
+
 template <typename Rule>
 struct Action : nothing<Rule> {};
 
@@ -126,6 +135,7 @@ struct Action<Value<kKind, Rules...>> {
     ConditionOperand operand{.kind = kKind, .position = input.position().byte + 1};
     for (const char* character = input.begin(); character < input.end(); character += *character == quote ? 2 : 1)
       operand.text += *character;
+    if (kKind == OperandKind::kNumber) validate_exponent(operand);
     state.nodes.back().operands.push_back(std::move(operand));
   }
 };

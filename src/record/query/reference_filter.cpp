@@ -1,6 +1,6 @@
 #include "record/query/reference_filter.h"
 
-#include "record/query/aggregation.h"
+#include "record/content_hash.h"
 #include "record/query/key_lines.h"
 #include "record/query/key_value_parser.h"
 #include "record/query/presence_guards.h"
@@ -79,9 +79,7 @@ ReferenceFilter::ReferenceFilter(const pb::SortFilter& message)
   kept_fields_ = resolve_kept_fields(schema_, options.fields());
   for (const std::string& name : options.sum_fields()) summed_fields_.push_back(resolve_field(schema_, name));
   if (!Aggregation::is_needed(options)) return;
-  const Aggregation layout(options, schema_, message.key());
-  totals_schema_ = layout.get_output_schema();
-  totals_key_ = convert_key_fields(layout.get_output_key());
+  totals_key_ = convert_key_fields(layout_.emplace(options, schema_, message.key()).get_output_key());
 }
 
 bool ReferenceFilter::is_omitted(const std::byte* record) const {
@@ -91,7 +89,7 @@ bool ReferenceFilter::is_omitted(const std::byte* record) const {
   });
 }
 
-Tally ReferenceFilter::tally_input(Bytes records, std::uint64_t first_ordinal) const {
+Tally ReferenceFilter::tally_input(Bytes records, std::uint64_t first_ordinal, Tally* content_tally) const {
   Tally tally;
   std::string output;
   for (std::uint64_t ordinal = first_ordinal; !records.empty(); ++ordinal) {
@@ -100,13 +98,18 @@ Tally ReferenceFilter::tally_input(Bytes records, std::uint64_t first_ordinal) c
     const std::optional<bool> is_match = condition_ ? condition_->evaluate(record.data()) : true;
     if (!is_match) throw InvalidKeyError(ordinal, "has an invalid value on which --where depends");
     if (!*is_match || is_omitted(record.data())) continue;
-    if (totals_key_.empty()) {
+    if (!layout_) {
       output.clear();
       for (const pb::SchemaField& field : kept_fields_) output += view_field(field, record.data());
       const Bytes kept = kept_fields_.empty() ? record : std::as_bytes(std::span(output));
       tally.add_consecutive(kept, kept.size(), ordinal);
+      if (content_tally != nullptr) *content_tally += tally_contents(kept, kept.size(), ordinal);
       continue;
     }
+    output.resize(layout_->get_key_length());
+    auto* const key = reinterpret_cast<std::byte*>(output.data());
+    layout_->copy_key(record.data(), key);
+    tally.ordinal_hash += layout_->hash_key(key);
     const std::uint64_t key_hash = hash_spelled_key(key_, record.data());
     for (std::size_t index = 0; index < summed_fields_.size(); ++index)
       tally.checksum += weigh_field(key_hash, index, summed_fields_[index], record.data(), ordinal);
@@ -117,12 +120,13 @@ Tally ReferenceFilter::tally_input(Bytes records, std::uint64_t first_ordinal) c
 
 Tally ReferenceFilter::tally_totals(Bytes totals, std::uint64_t first_ordinal) const {
   Tally tally;
+  const pb::Schema& totals_schema = layout_.value().get_output_schema();
   const auto key_count = static_cast<int>(totals_key_.size());
-  for (; !totals.empty(); totals = totals.subspan(totals_schema_.record_size()), ++first_ordinal) {
+  for (; !totals.empty(); totals = totals.subspan(totals_schema.record_size()), ++first_ordinal) {
     const std::uint64_t key_hash = hash_spelled_key(totals_key_, totals.data());
-    for (int index = key_count; index < totals_schema_.fields_size(); ++index)
+    for (int index = key_count; index < totals_schema.fields_size(); ++index)
       tally.checksum +=
-          weigh_field(key_hash, index - key_count, totals_schema_.fields(index), totals.data(), first_ordinal);
+          weigh_field(key_hash, index - key_count, totals_schema.fields(index), totals.data(), first_ordinal);
   }
   return tally;
 }

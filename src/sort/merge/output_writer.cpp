@@ -100,12 +100,12 @@ OutputWriter::Part OutputWriter::fill_part(Stripe& stripe, std::uint64_t first_i
     record_index += count;
     times.copy_seconds += stopwatch.restart();
 
+    if (aggregation_ != nullptr) part.weight += aggregation_->finish_totals(tile);
     // The checksums come first, so that a change of the bytes at any time contradicts either them or the tally.
     if (block_size_ > 0) extend_fragments(part, offset, tile);
     offset += tile.size();
     part.tally.add_with_ordinals(tile, record_size, std::span(ordinals).first(count));
     part.order_checker.check_with_ordinals(tile, std::span(ordinals).first(count));
-    if (aggregation_ != nullptr) part.weight += aggregation_->weigh_totals(tile);
     times.check_seconds += stopwatch.restart();
   }
   return part;

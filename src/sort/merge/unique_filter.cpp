@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "record/content_hash.h"
 #include "record/order_checker.h"
 #include "record/query/aggregation.h"
 #include "util/error.h"
@@ -21,7 +22,7 @@ UniqueFilter::Selection UniqueFilter::select(std::span<const std::byte*> sorted_
   const std::size_t group_size =
       std::clamp<std::size_t>(kDroppedGroupBytes / format_.get_record_size(), 1, kMaxGroupRecordCount);
   const KeyPrefetcher prefetch_key(format_);
-  Selection selection;
+  Selection selection{.content_tally = tally_contents_if_needed(sorted_records)};
   std::vector<const std::byte*> dropped_records;
   std::size_t kept_count = 0;
   for (std::size_t index = 0; index < sorted_records.size(); ++index) {
@@ -40,6 +41,21 @@ UniqueFilter::Selection UniqueFilter::select(std::span<const std::byte*> sorted_
   tally_records(dropped_records, selection.dropped_tally);
   selection.records = sorted_records.first(kept_count);
   return selection;
+}
+
+// Returns an empty tally if the first and the last record show that the CRC-32 tells records of this input apart.
+record::Tally UniqueFilter::tally_contents_if_needed(RecordPointers records) const {
+  const std::size_t record_size = format_.get_record_size();
+  const auto compute_crc = [&](const std::byte* record) {
+    record::Tally tally;
+    tally.add_without_ordinals({record, record_size}, record_size);
+    return tally.checksum;
+  };
+  record::Tally tally;
+  if (records.empty() || compute_crc(records.front()) != compute_crc(records.back())) return tally;
+  for (const std::byte* record : records)
+    tally += record::tally_contents({record, record_size}, record_size, get_ordinal(record));
+  return tally;
 }
 
 UniqueFilter::Selection UniqueFilter::add_partial_totals(std::span<const std::byte*> sorted_records) const {
@@ -69,6 +85,7 @@ UniqueFilter::Selection UniqueFilter::add_partial_totals(std::span<const std::by
 std::size_t UniqueFilter::join(Selection& selection) {
   RecordPointers& records = selection.records;
   if (records.empty()) return 0;
+  content_tally_ += selection.content_tally;
   if (held_record_.empty()) {
     hold_record(records.front());
     records = records.subspan(1);
@@ -96,8 +113,15 @@ UniqueFilter::Selection UniqueFilter::finish(const MergeLimit& limit) {
   Selection selection;
   if (!held_record_.empty())
     release_held_record(options_.mode == pb::first ? options_.range.lower() : upper_bound, selection);
+  if (content_tally_.record_count > 0) *dropped_.mutable_content_tally() = content_tally_.to_message();
   *dropped_.mutable_tally() = (dropped_tally_ += selection.dropped_tally).to_message();
   return selection;
+}
+
+void UniqueFilter::discard_held_record() {
+  if (!held_record_.empty() && content_tally_.record_count > 0)
+    content_tally_ -= tally_contents_if_needed(std::array<const std::byte*, 1>{held_record_.data()});
+  held_record_.clear();
 }
 
 bool UniqueFilter::has_same_key(const std::byte* earlier, const std::byte* later) const {

@@ -20,6 +20,8 @@ class UniqueFilter {
     std::vector<std::byte> carried_record;
     RecordPointers records;
     record::Tally dropped_tally;
+    // As pb::DroppedRecords.content_tally.
+    record::Tally content_tally;
     // With sums: those of the tagged `records` that stand for several partial totals.
     std::vector<std::byte> added_totals;
   };
@@ -36,7 +38,7 @@ class UniqueFilter {
   std::size_t join(Selection& selection);
 
   // Leaves the record that is held back to a later range: it is neither returned nor counted as dropped.
-  void discard_held_record() { held_record_.clear(); }
+  void discard_held_record();
 
   // Returns the record that is held back, unless it is dropped. A finite `limit` replaces the upper bound of the
   // range. Call it once, after all slices.
@@ -51,6 +53,7 @@ class UniqueFilter {
     return record::load_ordinal(record + format_.get_record_size());
   }
   Selection add_partial_totals(std::span<const std::byte*> sorted_records) const;
+  record::Tally tally_contents_if_needed(RecordPointers records) const;
   bool has_same_key(const std::byte* earlier, const std::byte* later) const;
   void hold_record(const std::byte* record) { held_record_.assign(record, record + format_.get_tagged_size()); }
   void release_held_record(std::string_view bound, Selection& selection);
@@ -60,6 +63,7 @@ class UniqueFilter {
   const UniqueOptions options_;
   std::vector<std::byte> held_record_;
   record::Tally dropped_tally_;
+  record::Tally content_tally_;
   pb::DroppedRecords dropped_;
 };
 
