@@ -38,7 +38,7 @@ void KeyRange::add_open_paddings(const std::vector<std::string>& equal_values) {
     if (!get_fields()[index].is_text()) continue;
     std::string& start = start_[index].content;
     // Zero for a value of only blanks.
-    const std::size_t offset = start.find_last_not_of(parser_.get_blank()) + 1;
+    const std::size_t offset = start.find_last_not_of(get_blank(index)) + 1;
     const std::size_t size = start.size() - offset;
     if (size == 0) continue;
     open_paddings_.push_back({index, offset});
@@ -48,8 +48,12 @@ void KeyRange::add_open_paddings(const std::vector<std::string>& equal_values) {
   }
 }
 
+char KeyRange::get_blank(std::size_t field_index) const {
+  return parser_.parse(field_index, " ", /*is_hex=*/false, /*may_be_prefix=*/true).content.front();
+}
+
 std::array<char, 2> KeyRange::list_padding_bytes(std::size_t field_index) const {
-  const char blank = parser_.get_blank();
+  const char blank = get_blank(field_index);
   return get_fields()[field_index].descending ? std::array{blank, '\0'} : std::array{'\0', blank};
 }
 

@@ -72,6 +72,8 @@ class KeyRange {
   void add_open_paddings(const std::vector<std::string>& equal_values);
   // Returns this range with `bytes` at the start of its first open padding.
   KeyRange extend_padding(std::string_view bytes) const;
+  // In the encoding of that text field.
+  char get_blank(std::size_t field_index) const;
   // Returns the padding byte that comes first in the order of the field, and the other one.
   std::array<char, 2> list_padding_bytes(std::size_t field_index) const;
   void append_values(const std::vector<std::string>& texts, bool is_hex, bool may_end_with_prefix, Bound& bound) const;
