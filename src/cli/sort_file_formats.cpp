@@ -4,7 +4,6 @@
 
 #include "cli/input_options.h"
 #include "io/small_file.h"
-#include "record/formats/csv_mapping.h"
 #include "record/formats/csv_rows.h"
 #include "record/formats/file_sink.h"
 #include "sort/file/encoded_output.h"
@@ -16,6 +15,14 @@ namespace {
 
 // The input, the output and a window of zstd may each take this part of the memory without need.
 constexpr std::size_t kConversionMemoryDivisor = 8;
+// Some writers put a whole column chunk into one page.
+constexpr std::size_t kParquetMemoryDivisor = 4;
+
+bool is_parquet_input(const record::InputSource& input) { return input.encoding.format == pb::parquet; }
+
+bool has_named_fields(const record::KeyFieldMessages& key) {
+  return !key.empty() && std::ranges::all_of(key, &pb::KeyField::has_name);
+}
 
 }  // namespace
 
@@ -31,35 +38,68 @@ void SortFileFormats::prepare_inputs(pb::Schema& schema, record::KeyFieldMessage
   record::DecodeOptions& decoding = options_.conversion.decoding;
   const bool infers_format = has_csv_without_schema(schema, key);
   if (infers_format) decoding.csv_mapping = std::make_shared<record::CsvMapping>();
-  if (!schema.fields().empty()) decoding.csv_mapping = record::create_csv_mapping(schema);
-  decoding.thread_count = choose_thread_count(record::get_csv_source_memory(schema.record_size(), /*thread_count=*/1));
+  if (!schema.fields().empty()) decoding.set_schema(schema);
   std::vector<record::InputSource> inputs = inspect_inputs(schema.record_size());
   limit_windows(inputs, stop);
-  if (infers_format) {
-    if (has_filter || key.empty() || !std::ranges::all_of(key, &pb::KeyField::has_name)) {
-      throw InvalidInputError("CSV without --schema needs the name of a column in each --key, and allows no filter");
-    }
-    for (record::InputSource& input : inputs) {
-      if (!input.status) throw InvalidInputError("input {} is a stream of CSV, which needs --schema", input.file.path);
-      input.decoding = std::make_shared<record::DecodeOptions>(decoding);
-    }
-    record::CsvRowFormat format = record::infer_csv_row_format(inputs, key, stop);
-    for (const std::string& name : format.mixed_columns)
-      spdlog::warn("mixed_key_column column={} reason=\"its numbers sort before its other values\"",
-                   quote_log_value(name));
-    key = std::move(format.key);
-    schema.set_record_size(format.mapping->record_size);
-    decoding.csv_mapping = std::move(format.mapping);
-    decoding.thread_count =
-        choose_thread_count(record::get_csv_source_memory(schema.record_size(), /*thread_count=*/1));
-    create_row_sink_ = std::move(format.create_sink);
-  }
-  std::size_t source_bytes = 0;
-  for (const record::InputSource& input : inputs) {
+  const bool has_parquet = std::ranges::any_of(inputs, is_parquet_input);
+  const auto get_source_memory = [&](std::size_t thread_count) {
     const record::InputLayout layout{schema.record_size(), options_.header_bytes, options_.trailer_bytes};
-    source_bytes = std::max(source_bytes, get_record_source_memory(layout, input.encoding, decoding.thread_count));
+    std::size_t max_bytes = 0;
+    for (const record::InputSource& input : inputs)
+      max_bytes = std::max(max_bytes, get_record_source_memory(layout, input.encoding, thread_count));
+    return max_bytes;
+  };
+  const auto set_thread_count = [&] {
+    decoding.thread_count = choose_thread_count(has_parquet ? get_source_memory(2) - get_source_memory(1)
+                                                            : record::get_csv_source_memory(schema.record_size(), 1));
+  };
+  set_thread_count();
+  const auto shared_decoding = std::make_shared<const record::DecodeOptions>(decoding);
+  for (record::InputSource& input : inputs) input.decoding = shared_decoding;
+  if (infers_format) {
+    if (has_filter || !has_named_fields(key))
+      throw InvalidInputError("CSV without --schema needs the name of a column in each --key, and allows no filter");
+    infer_csv_rows(inputs, schema, key, stop);
+  } else if (has_parquet && schema.fields().empty()) {
+    infer_parquet_records(inputs, schema, key, has_filter, stop);
   }
-  options_.conversion.memory_bytes += source_bytes;
+  set_thread_count();
+  options_.conversion.memory_bytes += get_source_memory(decoding.thread_count);
+}
+
+void SortFileFormats::infer_csv_rows(std::vector<record::InputSource> inputs, pb::Schema& schema,
+                                     record::KeyFieldMessages& key, const std::stop_token& stop) {
+  for (const record::InputSource& input : inputs) {
+    if (!input.status) throw InvalidInputError("input {} is a stream of CSV, which needs --schema", input.file.path);
+  }
+  record::CsvRowFormat format = record::infer_csv_row_format(std::move(inputs), key, stop);
+  for (const std::string& name : format.mixed_columns)
+    spdlog::warn("mixed_key_column column={} reason=\"its numbers sort before its other values\"",
+                 quote_log_value(name));
+  key = std::move(format.key);
+  schema.set_record_size(format.mapping->record_size);
+  options_.conversion.decoding.csv_mapping = std::move(format.mapping);
+  create_row_sink_ = std::move(format.create_sink);
+}
+
+void SortFileFormats::infer_parquet_records(const std::vector<record::InputSource>& inputs, pb::Schema& schema,
+                                            record::KeyFieldMessages& key, bool has_filter,
+                                            const std::stop_token& stop) {
+  record::DecodeOptions& decoding = options_.conversion.decoding;
+  if (inputs.size() < options_.input_paths.size() || !std::ranges::all_of(inputs, is_parquet_input))
+    throw InvalidInputError("only some of the inputs are Parquet; such files need --schema");
+  if (!has_named_fields(key))
+    throw InvalidInputError("Parquet without --schema needs the name of a column in each --key");
+  if (!has_filter && record::choose_file_encoding(options_.output_path.string(), decoding.format).format == pb::parquet)
+    parquet_rows_ = record::infer_parquet_row_format(inputs, key, stop);
+  if (parquet_rows_) {
+    key = parquet_rows_->key;
+    schema.set_record_size(parquet_rows_->mapping->record_size);
+    decoding.parquet_mapping = parquet_rows_->mapping;
+  } else {
+    schema = record::infer_parquet_schema(inputs, stop).value_or(schema);
+    decoding.set_schema(schema);
+  }
 }
 
 void SortFileFormats::prepare_output(const pb::Schema& schema) {
@@ -75,9 +115,13 @@ void SortFileFormats::prepare_output(const pb::Schema& schema) {
   if (sink.encoding.is_plain() && !create_row_sink_) return;
   sink.thread_count = choose_thread_count(record::estimate_sink_memory(sink) / 2);
   sink.sort_fields = record::list_sort_fields(schema, options_.key);
+  options_.conversion.memory_bytes += record::estimate_sink_memory(sink) + sort::EncodedOutput::kBufferBytes + 2 * kMiB;
+  if (parquet_rows_) {
+    options_.conversion.create_sink = std::bind_front(parquet_rows_->create_sink, sink);
+    return;
+  }
   // Refuses the format before the sort.
   record::create_file_sink(sink, output_schema, {});
-  options_.conversion.memory_bytes += record::estimate_sink_memory(sink) + sort::EncodedOutput::kBufferBytes + 2 * kMiB;
   options_.conversion.create_sink = [sink, output_schema,
                                      create_rows = create_row_sink_](record::ByteSink write_bytes) {
     std::unique_ptr<record::RecordSink> file_sink =
@@ -128,6 +172,13 @@ void SortFileFormats::limit_windows(const std::vector<record::InputSource>& inpu
     if (!input.status) continue;
     max_bytes = std::max(max_bytes, record::find_first_window_size(io::read_file_range(
                                         input.file.path, 0, std::min<std::uint64_t>(input.file.size, kKiB))));
+  }
+  if (std::ranges::any_of(inputs, is_parquet_input)) {
+    constexpr std::size_t kMaxParquetBytes = 2 * kGiB;
+    const std::size_t parquet_bytes = std::min(options_.memory_bytes / kParquetMemoryDivisor, kMaxParquetBytes);
+    options_.conversion.decoding.parquet_memory = {std::min(record::ParquetMemory().initial_bytes, parquet_bytes),
+                                                   parquet_bytes};
+    max_bytes = std::max(max_bytes, parquet_bytes);
   }
   options_.conversion.memory_bytes += max_bytes;
   options_.conversion.decoding.reserve_window = [max_bytes](std::size_t window_bytes, const std::stop_token&) {

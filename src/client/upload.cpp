@@ -9,8 +9,8 @@
 #include "client/transfer.h"
 #include "client/upload_input.h"
 #include "record/content_hash.h"
-#include "record/formats/csv_mapping.h"
 #include "record/formats/input_reader.h"
+#include "record/formats/parquet_inputs.h"
 #include "record/sort_key.h"
 #include "storage/copied_files.h"
 #include "storage/file_writer.h"
@@ -52,13 +52,25 @@ bool has_stream(const UploadListing& listing) {
   return std::ranges::any_of(listing.inputs, [](const record::InputSource& input) { return !input.status; });
 }
 
-record::DecodeOptions make_decode_options(const UploadOptions& options) {
+record::InputLayout make_input_layout(const UploadOptions& options, const pb::PutRequest& request) {
+  record::validate_record_size(request.record_size());
+  return {request.record_size(), options.header_bytes, options.trailer_bytes, options.record_format};
+}
+
+// Gives `request` the schema of Parquet inputs if it has none.
+UploadListing list_inputs(const UploadOptions& options, pb::PutRequest& request, const std::stop_token& stop) {
   constexpr std::size_t kMaxThreadCount = 8;
-  const pb::PutRequest& request = options.request.put();
-  return {.format = options.format,
-          .compression = options.compression,
-          .csv_mapping = request.has_schema() ? record::create_csv_mapping(request.schema()) : nullptr,
-          .thread_count = std::min(get_cpu_count(), kMaxThreadCount)};
+  record::DecodeOptions decoding{.format = options.format,
+                                 .compression = options.compression,
+                                 .thread_count = std::min(get_cpu_count(), kMaxThreadCount)};
+  if (request.has_schema()) decoding.set_schema(request.schema());
+  UploadListing listing = list_upload_inputs(options.paths, make_input_layout(options, request), decoding);
+  if (request.has_schema()) return listing;
+  const std::optional<pb::Schema> schema = record::infer_parquet_schema(listing.inputs, stop);
+  if (!schema) return listing;
+  *request.mutable_schema() = *schema;
+  request.set_record_size(schema->record_size());
+  return list_inputs(options, request, stop);
 }
 
 // Returns nothing if any input is a stream or needs decoding.
@@ -461,12 +473,11 @@ bool is_submitted_with(const pb::JobStatus& job, const pb::JobRequest& request) 
 pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const UploadOptions& options,
                              const std::stop_token& stop) {
   pb::JobRequest request = options.request;
-  const record::InputLayout layout{request.put().record_size(), options.header_bytes, options.trailer_bytes,
-                                   options.record_format};
-  record::validate_record_size(layout.record_size);
+  const UploadListing listing = list_inputs(options, *request.mutable_put(), stop);
+  const record::InputLayout layout = make_input_layout(options, request.put());
   const storage::InputExpectation expectation{options.expected_file_count, options.expected_record_count,
                                               request.put().allow_empty()};
-  const UploadListing listing = list_upload_inputs(options.paths, layout, make_decode_options(options));
+
   validate_file_counts(listing, expectation);
   request.mutable_put()->set_expected_bytes(get_total_size(listing.inputs).value_or(0));
   add_source_paths(options.paths, *request.mutable_put());

@@ -6,17 +6,23 @@
 #include <iostream>
 #include <string_view>
 
+#include "parquet_helper/file_reader.h"
 #include "parquet_helper/file_writer.h"
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 2 || std::string_view(arguments[1]) != "write") {
-    std::cerr << "pipesort-parquet is run by pipesort; pass --format parquet to get, export or sort-file\n";
+  const std::string_view command = argument_count == 2 ? arguments[1] : "";
+  if (command != "read" && command != "write") {
+    std::cerr << "pipesort-parquet is run by pipesort, for files with the extension .parquet or --format parquet\n";
     return 2;
   }
   // Otherwise the aligned buffers of pages fragment glibc's heap, which then grows with the file.
   mallopt(M_MMAP_THRESHOLD, 256 << 10);
   try {
-    pipesort::parquet_helper::write_parquet_file(stdin, std::make_shared<arrow::io::StdoutStream>());
+    if (command == "read") {
+      pipesort::parquet_helper::read_parquet_files(stdin, stdout);
+    } else {
+      pipesort::parquet_helper::write_parquet_file(stdin, std::make_shared<arrow::io::StdoutStream>());
+    }
     if (!std::cout.flush()) throw std::runtime_error("cannot write to the standard output");
     return 0;
   } catch (const std::exception& error) {

@@ -1,5 +1,8 @@
 #include "util/utf8.h"
 
+#include <cstdint>
+#include <cstring>
+
 #include <fmt/format.h>
 
 #include "util/json.h"
@@ -7,6 +10,17 @@
 namespace pipesort {
 
 std::string replace_invalid_utf8(std::string_view text) { return Json::parse(format_json(Json(text))); }
+
+bool is_ascii_text(std::string_view text) {
+  using Vector = std::uint64_t __attribute__((vector_size(16)));
+  Vector all_bits{};
+  for (Vector bytes{}; text.size() >= sizeof bytes; text.remove_prefix(sizeof bytes)) {
+    std::memcpy(&bytes, text.data(), sizeof bytes);
+    all_bits |= bytes;
+  }
+  for (const unsigned char byte : text) all_bits[0] |= byte;
+  return ((all_bits[0] | all_bits[1]) & 0x8080808080808080) == 0;
+}
 
 std::string escape_control_characters(std::string_view text) {
   std::string escaped;

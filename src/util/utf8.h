@@ -9,6 +9,8 @@ namespace pipesort {
 // text that may contain a file name must pass through here. Thread-safe.
 std::string replace_invalid_utf8(std::string_view text);
 
+bool is_ascii_text(std::string_view text);
+
 // Replaces each control character except tab and line feed by \xNN, so that a terminal does not interpret it.
 std::string escape_control_characters(std::string_view text);
 

@@ -15,7 +15,7 @@ namespace {
 
 constexpr const char* kDefaultReplicaCount = "2, or 1 on a single node";
 constexpr const char* kInputFormatHelp =
-    "records, or csv with --schema (default: by each file's extension). .gz and .zst files are decompressed";
+    "records, parquet, or csv with --schema (default: by each file's extension). .gz and .zst files are decompressed";
 constexpr const char* kExpectRecordsHelp = "Fail unless the files hold N records";
 constexpr const char* kExpectFilesHelp = "Fail unless there are N files, none of them empty";
 

@@ -1,10 +1,7 @@
 #include "record/formats/csv_mapping.h"
 
 #include <algorithm>
-#include <map>
-
-#include "record/formats/field_encoder.h"
-#include "record/schema/field_values.h"
+#include "record/formats/record_encoder.h"
 #include "record/schema/schema.h"
 #include "util/utf8.h"
 
@@ -20,26 +17,13 @@ namespace {
 // The fields of a schema that have columns. Immutable.
 class SchemaColumns {
  public:
-  explicit SchemaColumns(const pb::Schema& schema)
-      : blank_record_(schema.record_size(), TextEncoding::get(schema.encoding()).get_blank()) {
-    std::vector<std::uint16_t> use_counts(schema.record_size());
-    for (const pb::SchemaField& field : schema.fields()) {
-      if (field.overlay()) continue;
-      const TextEncoding* encoding = &get_field_encoding(schema, field);
-      const FieldEncoder encoder(field, codes_.try_emplace(encoding, *encoding).first->second);
-      fields_.push_back({encoder, field.offset(), field.length(), is_numeric(field), field.scale()});
-      names_.push_back(field.name());
-      blank_record_.replace(field.offset(), field.length(), field.length(), encoder.get_padding());
-      for (std::uint16_t& count : std::span(use_counts).subspan(field.offset(), field.length())) ++count;
-    }
-    has_overlaps_ = std::ranges::max(use_counts) > 1;
-  }
+  explicit SchemaColumns(const pb::Schema& schema) : encoder_(schema) {}
 
   const std::vector<std::string>& get_names() const { return names_; }
 
   // Returns the index of each field's column, followed by those of the columns without a name.
   std::vector<std::size_t> match_header(const CsvHeader& header) const {
-    const std::vector<std::optional<std::size_t>> found_indexes = find_csv_columns(header, names_);
+    const std::vector<std::optional<std::size_t>> found_indexes = find_columns(header.names, names_);
     // The row may be a record then, so the message has none of its cells.
     if (std::ranges::none_of(found_indexes, [](const auto& index) { return index.has_value(); })) {
       throw InvalidInputError("has none of the names of the schema, such as {:?}; the first row must name the columns",
@@ -64,11 +48,11 @@ class SchemaColumns {
 
   void encode_row(std::span<const std::size_t> column_indexes, char separator, const CsvRow& row, bool is_ascii,
                   char* record) const {
-    blank_record_.copy(record, blank_record_.size());
+    encoder_.get_blank_record().copy(record, std::string::npos);
     std::string buffer;
     std::size_t index = 0;
     const auto encode_field = [&](char* destination) {
-      const Field& field = fields_[index];
+      const RecordEncoder::Field& field = fields_[index];
       std::string_view value = row.cells[column_indexes[index]];
       if (field.is_numeric && separator != ',') {
         // A field with three decimal places explains the digits.
@@ -83,11 +67,11 @@ class SchemaColumns {
         if (!row.cells[column_indexes[index]].empty())
           throw InvalidInputError("has a value, but no name in the header");
       }
-      for (index = 0; has_overlaps_ && index < fields_.size(); ++index) {
+      for (index = 0; encoder_.has_overlaps() && index < fields_.size(); ++index) {
         std::string bytes(fields_[index].length, fields_[index].encoder.get_padding());
         encode_field(bytes.data());
         if (bytes != std::string_view(record + fields_[index].offset, bytes.size()))
-          throw InvalidInputError("contradicts another column, whose field overlaps its own");
+          throw InvalidInputError("{}", kOverlapDescription);
       }
     } catch (const InvalidInputError& error) {
       throw CsvCellError(column_indexes[index], "{}", error.what());
@@ -95,19 +79,9 @@ class SchemaColumns {
   }
 
  private:
-  struct Field {
-    FieldEncoder encoder;
-    std::uint32_t offset = 0;
-    std::uint32_t length = 0;
-    bool is_numeric = false;
-    int scale = 0;
-  };
-
-  std::string blank_record_;
-  std::map<const TextEncoding*, CharacterCodes> codes_;
-  std::vector<Field> fields_;
-  std::vector<std::string> names_;
-  bool has_overlaps_ = false;
+  const RecordEncoder encoder_;
+  const std::vector<RecordEncoder::Field>& fields_ = encoder_.get_fields();
+  const std::vector<std::string>& names_ = encoder_.get_names();
 };
 
 }  // namespace

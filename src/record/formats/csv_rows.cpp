@@ -4,6 +4,7 @@
 
 #include "record/formats/csv_mapping.h"
 #include "record/formats/input_reader.h"
+#include "record/formats/record_encoder.h"
 #include "record/key_values.h"
 #include "record/sort_key.h"
 
@@ -42,7 +43,7 @@ class KeyColumnFinder {
     if (header.names != first_header_.names || header.dialect != first_header_.dialect)
       throw InvalidInputError("differs from that of the first input; such files need --schema");
     std::vector<std::size_t> indexes;
-    for (const std::optional<std::size_t>& index : find_csv_columns(header, names_)) {
+    for (const std::optional<std::size_t>& index : find_columns(header.names, names_)) {
       if (!index) throw InvalidInputError("has no column {:?}", names_[indexes.size()]);
       indexes.push_back(*index);
     }
@@ -102,7 +103,7 @@ std::shared_ptr<const CsvMapping> create_summary_mapping(const std::shared_ptr<K
 std::vector<CellSummary> summarize_rows(std::vector<InputSource> inputs, const std::shared_ptr<KeyColumnFinder>& finder,
                                         const std::stop_token& stop) {
   constexpr std::size_t kBlockRowCount = 4096;
-  constexpr std::uint64_t kMaxPaddingFactor = 100;
+
   const auto decoding = std::make_shared<DecodeOptions>(*inputs.front().decoding);
   decoding->csv_mapping = create_summary_mapping(finder);
   for (InputSource& input : inputs) {
@@ -123,10 +124,7 @@ std::vector<CellSummary> summarize_rows(std::vector<InputSource> inputs, const s
       row_bytes += block[index - 1].size;
     }
   }
-  if (row_count * maximums.back().size > std::max(4 * kGiB, kMaxPaddingFactor * row_bytes)) {
-    throw RefusedError("the longest row has {} bytes, over {} times the mean, and the sort would pad all {} rows to it",
-                       maximums.back().size, kMaxPaddingFactor, row_count);
-  }
+  refuse_padded_rows(row_count, maximums.back().size, row_bytes);
   return maximums;
 }
 

@@ -3,7 +3,6 @@
 #include <cstring>
 #include <deque>
 #include <future>
-#include <unordered_map>
 #include <unordered_set>
 
 #include "record/input_validation.h"
@@ -18,17 +17,6 @@ namespace {
 constexpr std::size_t kMaxChunkTextBytes = 512 * kKiB;
 constexpr std::size_t kMinChunkTextBytes = 4 * kKiB;
 constexpr std::size_t kChunkRecordBytes = kMiB;
-
-bool is_ascii_text(std::string_view text) {
-  using Vector = std::uint64_t __attribute__((vector_size(16)));
-  Vector all_bits{};
-  for (Vector bytes{}; text.size() >= sizeof bytes; text.remove_prefix(sizeof bytes)) {
-    std::memcpy(&bytes, text.data(), sizeof bytes);
-    all_bits |= bytes;
-  }
-  for (const unsigned char byte : text) all_bits[0] |= byte;
-  return ((all_bits[0] | all_bits[1]) & 0x8080808080808080) == 0;
-}
 
 std::string_view trim_blanks(std::string_view text) {
   text.remove_prefix(std::min(text.find_first_not_of(' '), text.size()));
@@ -282,19 +270,6 @@ std::size_t get_csv_source_memory(std::size_t record_size, std::size_t thread_co
 
 std::unique_ptr<ByteSource> create_csv_source(CsvSourceOptions options, ByteSource& input) {
   return std::make_unique<CsvSource>(std::move(options), input);
-}
-
-std::vector<std::optional<std::size_t>> find_csv_columns(const CsvHeader& header, std::span<const std::string> names) {
-  std::unordered_multimap<std::string, std::size_t> indexes_by_name;
-  for (std::size_t index = 0; index < header.names.size(); ++index)
-    indexes_by_name.emplace(normalize_field_name(header.names[index]), index);
-  std::vector<std::optional<std::size_t>> indexes;
-  for (const std::string& name : names) {
-    const auto [first, end] = indexes_by_name.equal_range(normalize_field_name(name));
-    if (std::distance(first, end) > 1) throw InvalidInputError("has several columns with the name {:?}", name);
-    indexes.push_back(first == end ? std::nullopt : std::optional(first->second));
-  }
-  return indexes;
 }
 
 }  // namespace pipesort::record

@@ -51,8 +51,4 @@ struct CsvSourceOptions {
 // throws InvalidRecordError with the line and the column.
 std::unique_ptr<ByteSource> create_csv_source(CsvSourceOptions options, ByteSource& input);
 
-// Returns the index in header.names of each of `names`, or nothing for a name that the header lacks. Case does not
-// matter, and - equals _. Throws InvalidInputError, as CsvMapping::create_encoder does, if one of them occurs twice.
-std::vector<std::optional<std::size_t>> find_csv_columns(const CsvHeader& header, std::span<const std::string> names);
-
 }  // namespace pipesort::record

@@ -43,6 +43,18 @@ std::string expand_exponent(std::string_view value) {
 
 }  // namespace
 
+std::string_view format_scaled_number(const ScaledNumber& number, std::span<char> buffer) {
+  constexpr std::size_t kMaxDigitCount = 39;
+  if (number.scale + kMaxDigitCount + 2 > buffer.size()) throw InvalidInputError("has scale={}", number.scale);
+  char* end =
+      fmt::format_to(buffer.data(), "{}{:0{}}", number.is_negative ? "-" : "", number.magnitude, number.scale + 1);
+  if (number.scale > 0) {
+    *end++ = '.';
+    std::rotate(end - 1 - number.scale, end - 1, end);
+  }
+  return {buffer.data(), end};
+}
+
 CharacterCodes::CharacterCodes(const TextEncoding& encoding) : encoding_(encoding) {
   ascii_codes_.fill(-1);
   for (int code = 255; code >= 0; --code) {
@@ -73,12 +85,11 @@ void FieldEncoder::convert_value(std::string_view value, char* field) const {
   if (type_ == pb::SchemaField::text || type_ == pb::SchemaField::ebcdic) return encode_text(value, field);
   value = remove_outer_blanks(value);
   if (type_ == pb::SchemaField::bytes) return encode_hex(value, field);
-  const bool is_zoned = type_ == pb::SchemaField::zoned || type_ == pb::SchemaField::zoned_leading;
   if (value.empty()) {
-    if (is_zoned || type_ == pb::SchemaField::packed || type_ == pb::SchemaField::decimal) return;
+    if (has_decimal_digits()) return;
     throw InvalidInputError("is empty, but the type {} has no blank value", get_field_type_name(type_));
   }
-  if (type_ == pb::SchemaField::float_be || type_ == pb::SchemaField::float_le)
+  if (is_floating_point())
     return length_ == sizeof(float) ? encode_float<float>(value, field) : encode_float<double>(value, field);
   const Decimal number = parse_decimal(value);
   if (!number.is_valid) return convert_value(expand_exponent(value), field);
@@ -87,9 +98,53 @@ void FieldEncoder::convert_value(std::string_view value, char* field) const {
   const std::string_view digits = scale_number(number, buffer);
   const bool is_negative = number.is_negative && !number.is_zero();
   const auto try_encode = type_ == pb::SchemaField::packed ? &FieldEncoder::try_encode_packed
-                          : is_zoned                       ? &FieldEncoder::try_encode_zoned
+                          : is_zoned()                     ? &FieldEncoder::try_encode_zoned
                                                            : &FieldEncoder::try_encode_integer;
   if (!(this->*try_encode)(digits, is_negative, field)) throw_out_of_range();
+}
+
+void FieldEncoder::encode_number(const ScaledNumber& number, char* field) const {
+  const std::int64_t exponent = std::int64_t{scale_} - number.scale;
+  if (std::abs(exponent) < std::ssize(kPowersOfTen) && number.magnitude <= UINT64_MAX && !is_floating_point() &&
+      type_ != pb::SchemaField::decimal) {
+    const auto value = static_cast<std::uint64_t>(number.magnitude);
+    const std::uint64_t factor = kPowersOfTen[std::abs(exponent)];
+    const Uint128 magnitude = exponent >= 0 ? Uint128{value} * factor : value / factor;
+    if (exponent >= 0 || value % factor == 0) {
+      if (!has_decimal_digits()) {
+        if (try_store_integer(magnitude, number.is_negative, field)) return;
+      } else if (magnitude <= UINT64_MAX) {
+        const fmt::format_int text(static_cast<std::uint64_t>(magnitude));
+        const std::string_view digits(text.data(), text.size());
+        if (is_zoned() ? try_encode_zoned(digits, number.is_negative, field)
+                       : try_encode_packed(digits, number.is_negative, field)) {
+          return;
+        }
+      }
+    }
+  }
+  // This also names the cause of a failure.
+  DigitBuffer buffer;
+  convert_value(format_scaled_number(number, buffer), field);
+}
+
+bool FieldEncoder::try_encode_exact_float(double number, char* field) const {
+  if (!is_floating_point()) return false;
+  if (length_ == sizeof(double)) {
+    store_float(number, field);
+    return true;
+  }
+  if (std::isfinite(number) &&
+      (std::abs(number) > std::numeric_limits<float>::max() || static_cast<float>(number) != number))
+    return false;
+  store_float(static_cast<float>(number), field);
+  return true;
+}
+
+template <typename Float>
+void FieldEncoder::store_float(Float number, char* field) const {
+  std::memcpy(field, &number, sizeof number);
+  if (type_ == pb::SchemaField::float_be) std::reverse(field, field + sizeof number);
 }
 
 void FieldEncoder::throw_out_of_range() const {
@@ -155,8 +210,7 @@ void FieldEncoder::encode_float(std::string_view value, char* field) const {
       throw InvalidInputError("would be rounded in a floating-point field of length={}", length_);
     }
   }
-  std::memcpy(field, &number, sizeof number);
-  if (type_ == pb::SchemaField::float_be) std::reverse(field, field + sizeof number);
+  store_float(number, field);
 }
 
 void FieldEncoder::encode_decimal_text(std::string_view value, const Decimal& number, char* field) const {
@@ -200,6 +254,10 @@ bool FieldEncoder::try_encode_integer(std::string_view digits, bool is_negative,
     if (magnitude > (~Uint128{0} - (digit - '0')) / 10) return false;
     magnitude = magnitude * 10 + (digit - '0');
   }
+  return try_store_integer(magnitude, is_negative, field);
+}
+
+bool FieldEncoder::try_store_integer(Uint128 magnitude, bool is_negative, char* field) const {
   const bool is_signed = type_ == pb::SchemaField::int_be || type_ == pb::SchemaField::int_le;
   const Uint128 max_value = ~Uint128{0} >> (128 - 8 * length_ + (is_signed ? 1 : 0));
   if (is_negative ? !is_signed || magnitude - 1 > max_value : magnitude > max_value) return false;

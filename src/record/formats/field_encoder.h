@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstring>
+#include <span>
 #include <string>
 #include <string_view>
 #include <unordered_map>
@@ -11,6 +12,22 @@
 #include "record/schema/text_encoding.h"
 
 namespace pipesort::record {
+
+inline constexpr auto kPowersOfTen = [] {
+  std::array<std::uint64_t, 20> powers{1};
+  for (std::size_t index = 1; index < powers.size(); ++index) powers[index] = 10 * powers[index - 1];
+  return powers;
+}();
+
+// The number magnitude / 10^scale, with its sign.
+struct ScaledNumber {
+  Uint128 magnitude = 0;
+  bool is_negative = false;
+  std::uint32_t scale = 0;
+};
+
+// Returns its text, with `scale` digits behind the point. Throws InvalidInputError if `buffer` is too small.
+std::string_view format_scaled_number(const ScaledNumber& number, std::span<char> buffer);
 
 // The inverse of an encoding. Immutable.
 class CharacterCodes {
@@ -36,6 +53,14 @@ class FieldEncoder {
   // Returns the byte with which the caller must fill the field before encode_value().
   char get_padding() const { return type_ == pb::SchemaField::decimal ? ' ' : codes_->get_encoding().get_blank(); }
 
+  bool has_decimal_digits() const {
+    return is_zoned() || type_ == pb::SchemaField::packed || type_ == pb::SchemaField::decimal;
+  }
+  // Returns whether the padding alone is a value of the field.
+  bool has_blank_value() const {
+    return has_decimal_digits() || type_ == pb::SchemaField::text || type_ == pb::SchemaField::ebcdic;
+  }
+
   // `value` is UTF-8, and known to be ASCII if `is_ascii`. Throws InvalidInputError, whose message continues a sentence
   // about the value, and does not contain it.
   void encode_value(std::string_view value, bool is_ascii, char* field) const {
@@ -43,7 +68,16 @@ class FieldEncoder {
     std::memcpy(field, value.data(), value.size());
   }
 
+  // The same for a numeric field, and mostly without the detour of text.
+  void encode_number(const ScaledNumber& number, char* field) const;
+  // Returns false unless the field is floating-point, and holds exactly `number`.
+  bool try_encode_exact_float(double number, char* field) const;
+
  private:
+  bool is_zoned() const { return type_ == pb::SchemaField::zoned || type_ == pb::SchemaField::zoned_leading; }
+  bool is_floating_point() const { return type_ == pb::SchemaField::float_be || type_ == pb::SchemaField::float_le; }
+  template <typename Float>
+  void store_float(Float number, char* field) const;
   void convert_value(std::string_view value, char* field) const;
   void encode_text(std::string_view value, char* field) const;
   void encode_hex(std::string_view value, char* field) const;
@@ -54,6 +88,7 @@ class FieldEncoder {
   std::string_view scale_number(const Decimal& number, DigitBuffer& buffer) const;
   // These return false if the number is out of range.
   bool try_encode_integer(std::string_view digits, bool is_negative, char* field) const;
+  bool try_store_integer(Uint128 magnitude, bool is_negative, char* field) const;
   bool try_encode_packed(std::string_view digits, bool is_negative, char* field) const;
   bool try_encode_zoned(std::string_view digits, bool is_negative, char* field) const;
   [[noreturn]] void throw_out_of_range() const;

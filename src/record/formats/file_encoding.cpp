@@ -2,7 +2,7 @@
 
 #include <strings.h>
 
-#include "util/error.h"
+#include "record/input_validation.h"
 
 namespace pipesort::record {
 namespace {
@@ -44,13 +44,24 @@ FileEncoding choose_file_encoding(std::string_view name, pb::FileFormat format) 
 
 FileEncoding choose_input_encoding(std::string_view name, pb::FileFormat format, bool has_schema) {
   FileEncoding encoding = choose_file_encoding(name, format);
-  if (encoding.format == pb::parquet) {
-    throw InvalidInputError("input {}: the format parquet cannot be read; convert it to CSV or to records", name);
-  }
+  std::string_view stem = name;
+  const bool names_codec =
+      format == pb::by_extension && try_remove_extension(stem, ".snappy") && try_remove_extension(stem, ".parquet");
+  // A name such as a.parquet.gzip gives the codec of the pages.
+  if (encoding.format == pb::parquet || names_codec) return {pb::parquet};
   if (encoding.format != pb::csv || has_schema) return encoding;
   if (format == pb::csv) throw InvalidInputError("input {}: the format csv needs --schema", name);
   encoding.format = pb::records;
   return encoding;
+}
+
+void validate_input_encoding(std::string_view name, const FileEncoding& encoding, const InputLayout& layout) {
+  if (encoding.format != pb::parquet) {
+    if (layout.format == pb::auto_detect) refuse_other_compression(name);
+  } else if (encoding.compression != pb::uncompressed || layout.header_bytes + layout.trailer_bytes > 0) {
+    throw InvalidInputError(
+        "input {} is Parquet, to which --decompress, --header-bytes and --trailer-bytes do not apply", name);
+  }
 }
 
 void refuse_other_compression(std::string_view name) {

@@ -8,6 +8,8 @@
 // The format and the compression of users' files, which follow from the extensions of their names, in any case.
 namespace pipesort::record {
 
+struct InputLayout;
+
 struct FileEncoding {
   // Never by_extension.
   pb::FileFormat format = pb::records;
@@ -27,8 +29,11 @@ struct FileEncoding {
 FileEncoding choose_file_encoding(std::string_view name, pb::FileFormat format = pb::by_extension);
 
 // The same for an input. Without a schema, the extension .csv does not count, so such a file must consist of lines of
-// the record size. Throws InvalidInputError for a format that cannot be read.
+// the record size. Throws InvalidInputError for the format csv without a schema.
 FileEncoding choose_input_encoding(std::string_view name, pb::FileFormat format, bool has_schema);
+
+// Throws InvalidInputError if the input file `name` cannot be read with `encoding` and `layout`.
+void validate_input_encoding(std::string_view name, const FileEncoding& encoding, const InputLayout& layout);
 
 // Throws InvalidInputError if `name` has the extension of a compression that cannot be read or written.
 void refuse_other_compression(std::string_view name);

@@ -28,21 +28,23 @@ constexpr std::size_t kRowGroupBytes = 16 * kMiB;
 // The helper's libraries, a row group that does not compress, and the open pages.
 constexpr std::size_t kParquetHelperBytes = 32 * kMiB + kRowGroupBytes;
 
-std::unique_ptr<RecordSink> create_parquet_sink(const FileSinkOptions& options, const pb::Schema& schema,
-                                                ByteSink write_bytes) {
-  require_fields(schema, "Parquet");
+}  // namespace
+
+parquet_protocol::FileHeader make_parquet_header(const FileSinkOptions& options) {
   parquet_protocol::FileHeader header{.thread_count = static_cast<std::uint32_t>(options.thread_count),
                                       .row_group_bytes = kRowGroupBytes};
   if (options.encoding.compression == pb::gzip) header.codec = parquet_protocol::Codec::kGzip;
   if (options.encoding.compression == pb::zstd) header.codec = parquet_protocol::Codec::kZstd;
+  return header;
+}
+
+std::unique_ptr<RecordSink> create_parquet_sink(std::unique_ptr<const RowFormatter> formatter, std::size_t record_size,
+                                                std::size_t thread_count, ByteSink write_bytes) {
   const auto create_formatter = [&](ByteSink write_columns) {
-    return create_formatting_sink(std::make_unique<ColumnFormatter>(schema, options.sort_fields, header),
-                                  schema.record_size(), options.thread_count, std::move(write_columns));
+    return create_formatting_sink(std::move(formatter), record_size, thread_count, std::move(write_columns));
   };
   return chain_sinks(create_formatter, create_process_sink(find_parquet_helper(), "write", std::move(write_bytes)));
 }
-
-}  // namespace
 
 std::size_t estimate_sink_memory(const FileSinkOptions& options) {
   constexpr std::size_t kStageBytesPerThread = 4 * kMiB;
@@ -54,7 +56,12 @@ std::size_t estimate_sink_memory(const FileSinkOptions& options) {
 
 std::unique_ptr<RecordSink> create_file_sink(const FileSinkOptions& options, const pb::Schema& schema,
                                              ByteSink write_bytes) {
-  if (options.encoding.format == pb::parquet) return create_parquet_sink(options, schema, std::move(write_bytes));
+  if (options.encoding.format == pb::parquet) {
+    require_fields(schema, "Parquet");
+    return create_parquet_sink(
+        std::make_unique<ColumnFormatter>(schema, options.sort_fields, make_parquet_header(options)),
+        schema.record_size(), options.thread_count, std::move(write_bytes));
+  }
   OutputFormat format = OutputFormat::kRecords;
   if (options.encoding.format == pb::csv)
     format = options.is_for_spreadsheet ? OutputFormat::kSpreadsheetCsv : OutputFormat::kCsv;

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "record/formats/file_encoding.h"
+#include "record/parquet/helper_protocol.h"
 #include "record/schema/record_sink.h"
 #include "record/schema/schema.h"
 #include "util/numeric.h"
@@ -27,6 +28,11 @@ std::size_t estimate_sink_memory(const FileSinkOptions& options);
 // InvalidInputError if the format cannot be written, or needs fields that the schema lacks.
 std::unique_ptr<RecordSink> create_file_sink(const FileSinkOptions& options, const pb::Schema& schema,
                                              ByteSink write_bytes);
+
+// These two give a Parquet sink with other columns. `formatter` starts with that header, and its counts.
+parquet_protocol::FileHeader make_parquet_header(const FileSinkOptions& options);
+std::unique_ptr<RecordSink> create_parquet_sink(std::unique_ptr<const RowFormatter> formatter, std::size_t record_size,
+                                                std::size_t thread_count, ByteSink write_bytes);
 
 using SinkFactory = std::function<std::unique_ptr<RecordSink>(ByteSink write_bytes)>;
 

@@ -11,8 +11,10 @@
 
 namespace pipesort::record {
 
+namespace {
+
 // The bytes of one input. Those of a file end at the size that it had at the inspection.
-class InputReader::DescriptorSource final : public ByteSource {
+class DescriptorSource final : public ByteSource, public RandomAccessFile {
  public:
   DescriptorSource(const InputSource& input, std::uint64_t offset) : input_(input), offset_(offset) {
     const std::string& path = input.file.path;
@@ -40,6 +42,14 @@ class InputReader::DescriptorSource final : public ByteSource {
     return size;
   }
 
+  std::uint64_t get_size() const override { return input_.file.size; }
+
+  void read_at(std::uint64_t offset, MutableBytes destination, const std::stop_token& stop) override {
+    offset_ = offset;
+    io::get_file_system().lseek(descriptor_.get(), static_cast<off_t>(offset), SEEK_SET);
+    read(destination, stop);
+  }
+
  private:
   std::size_t read_descriptor(MutableBytes destination, const std::stop_token& stop) {
     constexpr int kStopPollIntervalMs = 100;
@@ -62,10 +72,16 @@ class InputReader::DescriptorSource final : public ByteSource {
   bool has_ended_ = false;
 };
 
+}  // namespace
+
+std::unique_ptr<RandomAccessFile> open_random_access_file(const InputSource& input) {
+  return std::make_unique<DescriptorSource>(input, 0);
+}
+
 std::size_t InputReader::read(MutableBytes destination, const std::stop_token& stop) {
   std::size_t filled_size = 0;
   while (filled_size < destination.size() && !inputs_.empty()) {
-    if (!bytes_) open_input();
+    if (!bytes_ && !records_) open_input();
     const MutableBytes rest = destination.subspan(filled_size);
     const std::size_t size = records_ ? records_->read(rest, stop) : read_plain_file(rest, stop);
     offset_ += size;
@@ -78,12 +94,17 @@ std::size_t InputReader::read(MutableBytes destination, const std::stop_token& s
 void InputReader::open_input() {
   const InputSource& input = inputs_.front();
   const InputFile& file = input.file;
+  const DecodeOptions* decoding = input.decoding.get();
+  if (input.encoding.format == pb::parquet) {
+    if (!parquet_reader_) parquet_reader_ = std::make_unique<ParquetReader>(decoding->get_parquet_options());
+    records_ = create_parquet_source({input.get_name(), decoding->parquet_mapping, decoding->thread_count},
+                                     open_random_access_file(input), *parquet_reader_);
+    return;
+  }
   bytes_ = std::make_unique<DescriptorSource>(input, input.has_known_size() ? file.layout.header_bytes + offset_ : 0);
   if (input.has_known_size()) return;
-  records_ =
-      std::make_unique<RecordSource>(RecordSourceOptions{file.path == "-" ? "input - (stdin)" : "input " + file.path,
-                                                         file.layout, input.encoding, *input.decoding},
-                                     *bytes_);
+  records_ = std::make_unique<RecordSource>(
+      RecordSourceOptions{input.get_name(), file.layout, input.encoding, *decoding}, *bytes_);
 }
 
 void InputReader::close_input() {

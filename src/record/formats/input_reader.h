@@ -26,8 +26,6 @@ class InputReader {
   const std::vector<std::uint64_t>& get_record_counts() const { return record_counts_; }
 
  private:
-  class DescriptorSource;
-
   void open_input();
   void close_input();
   // Returns less than destination.size() only at the end of the current input.
@@ -39,8 +37,13 @@ class InputReader {
   std::uint64_t offset_;
   std::vector<std::uint64_t> record_counts_;
   std::unique_ptr<ByteSource> bytes_;
+  // Null before the first Parquet file.
+  std::unique_ptr<ParquetReader> parquet_reader_;
   // Null for an input of known size.
-  std::unique_ptr<RecordSource> records_;
+  std::unique_ptr<ByteSource> records_;
 };
+
+// `input` is a regular file, and must outlive the result. Its reads throw as InputReader::read() does.
+std::unique_ptr<RandomAccessFile> open_random_access_file(const InputSource& input);
 
 }  // namespace pipesort::record

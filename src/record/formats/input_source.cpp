@@ -19,7 +19,11 @@ InputSource inspect_input_source(const std::string& path, const struct stat& sta
   } else {
     validate_stream_layout(path, layout);
   }
-  if (input.status && layout.format == pb::auto_detect) refuse_other_compression(path);
+  if (input.status) {
+    validate_input_encoding(path, encoding, layout);
+  } else if (encoding.format == pb::parquet) {
+    throw InvalidInputError("{} is a stream, but Parquet is read from its end; save it as a file", input.get_name());
+  }
   return input;
 }
 

@@ -20,6 +20,8 @@ struct InputSource {
   FileEncoding encoding = {};
   std::shared_ptr<const DecodeOptions> decoding = {};
 
+  // Error messages begin with it.
+  std::string get_name() const { return file.path == "-" ? "input - (stdin)" : "input " + file.path; }
   // Otherwise its records can be read only in order, and are counted on the way.
   bool has_known_size() const { return status && encoding.is_plain(); }
   // Returns the bytes of records. Requires has_known_size().

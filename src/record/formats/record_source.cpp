@@ -1,6 +1,8 @@
 #include "record/formats/record_source.h"
 
 #include "record/foreign_formats.h"
+#include "record/formats/csv_mapping.h"
+#include "record/formats/parquet_mapping.h"
 #include "record/formats/utf16_source.h"
 
 namespace pipesort::record {
@@ -110,6 +112,11 @@ class CheckedSource final : public ByteSource {
 
 }  // namespace
 
+void DecodeOptions::set_schema(const pb::Schema& schema) {
+  csv_mapping = create_csv_mapping(schema);
+  parquet_mapping = create_parquet_mapping(schema);
+}
+
 RecordSource::~RecordSource() {
   while (!stages_.empty()) stages_.pop_back();
 }
@@ -175,6 +182,7 @@ void validate_stream_layout(std::string_view name, const InputLayout& layout) {
 
 std::size_t get_record_source_memory(const InputLayout& layout, const FileEncoding& encoding,
                                      std::size_t thread_count) {
+  if (encoding.format == pb::parquet) return get_parquet_source_memory(layout.record_size, thread_count);
   const std::size_t format_bytes = encoding.format == pb::csv
                                        ? get_csv_source_memory(layout.record_size, thread_count)
                                        : 3 * InputStreamChecker::get_head_size(layout.record_size);

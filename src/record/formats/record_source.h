@@ -4,9 +4,11 @@
 #include <optional>
 #include <string>
 
+#include "proto/schema.pb.h"
 #include "record/formats/csv_source.h"
 #include "record/formats/decompressor.h"
 #include "record/formats/file_encoding.h"
+#include "record/formats/parquet_source.h"
 #include "record/input_validation.h"
 
 namespace pipesort::record {
@@ -18,10 +20,16 @@ struct DecodeOptions {
   std::optional<pb::Compression> compression;
   // Null without a schema.
   std::shared_ptr<const CsvMapping> csv_mapping;
+  std::shared_ptr<const ParquetMapping> parquet_mapping;
   // For the rows of one input.
   std::size_t thread_count = 1;
-  // May be empty.
+  // May be empty. It also gets the sizes of `parquet_memory`.
   WindowReserver reserve_window;
+  ParquetMemory parquet_memory;
+
+  // Sets both mappings.
+  void set_schema(const pb::Schema& schema);
+  ParquetReaderOptions get_parquet_options() const { return {parquet_memory, reserve_window, thread_count}; }
 
   // Throws as choose_input_encoding() does.
   FileEncoding choose_encoding(std::string_view path) const {
@@ -43,7 +51,8 @@ struct RecordSourceOptions {
 };
 
 // Turns the bytes of a user's file, stream or object into records: it decompresses them, removes header and trailer,
-// and parses CSV or checks the records. The sizes that read() returns add up to whole records.
+// and parses CSV or checks the records. Parquet has its own source. The sizes that read() returns add up to whole
+// records.
 class RecordSource final : public ByteSource {
  public:
   // Does not read. `input` must outlive the object.
@@ -76,7 +85,7 @@ inline constexpr std::uint64_t kMaxStreamSkipBytes = 64 * kMiB;
 // Throws InvalidInputError if `layout` exceeds that limit.
 void validate_stream_layout(std::string_view name, const InputLayout& layout);
 
-// Returns the most heap memory that a RecordSource takes, without the window of zstd.
+// Returns the most heap memory that the source of `encoding` takes, without the window of zstd and ParquetMemory.
 std::size_t get_record_source_memory(const InputLayout& layout, const FileEncoding& encoding, std::size_t thread_count);
 
 }  // namespace pipesort::record

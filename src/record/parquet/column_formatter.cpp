@@ -2,15 +2,17 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "record/schema/field_values.h"
+#include "record/schema/schema_file.h"
+#include "util/utf8.h"
 
 namespace pipesort::record {
 namespace {
 
 using parquet_protocol::ColumnHeader;
 using parquet_protocol::ColumnType;
+using parquet_protocol::Storage;
 
 // Readers such as DuckDB round a wider decimal to a floating-point number, so that becomes a string.
 constexpr std::uint32_t kMaxDecimalPrecision = 38;
@@ -34,7 +36,7 @@ ColumnHeader choose_number_column(const pb::SchemaField& field) {
     return {is_unsigned(field) ? ColumnType::kUnsigned : ColumnType::kSigned, field.length() <= 4 ? 4U : 8U};
   ColumnHeader header{.type = ColumnType::kDecimal,
                       .scale = static_cast<std::uint32_t>(std::max(0, field.scale())),
-                      .is_nullable = is_binary_integer(field) ? 0U : 1U};
+                      .max_level = is_binary_integer(field) ? 0U : 1U};
   header.precision = std::max(count_max_digits(field) + std::max(0, -field.scale()), header.scale);
   if (field.type() == pb::SchemaField::decimal) {
     // Its point can be anywhere.
@@ -42,8 +44,12 @@ ColumnHeader choose_number_column(const pb::SchemaField& field) {
     header.precision = field.length() + header.scale;
   }
   if (header.precision > kMaxDecimalPrecision)
-    return {.type = ColumnType::kString, .value_size = 4, .is_nullable = header.is_nullable};
+    return {.type = ColumnType::kString,
+            .value_size = 4,
+            .storage = Storage::kVariableBytes,
+            .max_level = header.max_level};
   header.value_size = header.precision <= 9 ? 4 : header.precision <= 18 ? 8 : 16;
+  if (header.value_size == 16) header.storage = Storage::kFixedBytes;
   return header;
 }
 
@@ -51,9 +57,9 @@ ColumnHeader choose_column(const pb::SchemaField& field) {
   switch (field.type()) {
     case pb::SchemaField::text:
     case pb::SchemaField::ebcdic:
-      return {ColumnType::kString, 4};
+      return {ColumnType::kString, 4, Storage::kVariableBytes};
     case pb::SchemaField::bytes:
-      return {ColumnType::kBytes, field.length()};
+      return {ColumnType::kBytes, field.length(), Storage::kFixedBytes};
     case pb::SchemaField::float_be:
     case pb::SchemaField::float_le:
       return {ColumnType::kFloat, field.length()};
@@ -66,15 +72,6 @@ ColumnHeader choose_column(const pb::SchemaField& field) {
 bool has_key_order(const pb::SchemaField& field, ColumnType type, const TextEncoding& encoding) {
   return type == ColumnType::kString ? field.type() == pb::SchemaField::text && encoding.is_utf8()
                                      : type != ColumnType::kFloat;
-}
-
-template <typename Value>
-void append_value(const Value& value, std::string& bytes) {
-  bytes.append(reinterpret_cast<const char*>(&value), sizeof value);
-}
-
-void append_part(std::string_view part, std::string& bytes) {
-  bytes.append(part).resize(round_up(bytes.size(), parquet_protocol::kPartAlignment));
 }
 
 // Returns `number` times 10^scale, in two's complement.
@@ -114,7 +111,6 @@ ColumnFormatter::ColumnFormatter(pb::Schema schema, std::span<const SortField> s
   for (const pb::SchemaField& field : schema_.fields()) {
     if (field.overlay()) continue;
     columns_.push_back({field, choose_column(field), &get_field_encoding(schema_, field)});
-    columns_.back().header.name_size = field.name().size();
   }
   for (const SortField& sort_field : sort_fields) {
     const auto column = std::ranges::find_if(
@@ -122,48 +118,27 @@ ColumnFormatter::ColumnFormatter(pb::Schema schema, std::span<const SortField> s
     if (column == columns_.end() || !has_key_order(column->field, column->header.type, *column->encoding)) break;
     sort_columns_.push_back({static_cast<std::uint32_t>(column - columns_.begin()), sort_field.descending ? 1U : 0U});
   }
-  header_.column_count = columns_.size();
-  header_.sort_column_count = sort_columns_.size();
 }
 
 std::string ColumnFormatter::format_header() const {
-  std::string bytes;
-  append_value(header_, bytes);
-  for (const Column& column : columns_) {
-    append_value(column.header, bytes);
-    append_part(column.field.name(), bytes);
-  }
-  for (const parquet_protocol::SortColumn& column : sort_columns_) append_value(column, bytes);
-  return bytes;
+  std::vector<ParquetColumn> columns;
+  columns.reserve(columns_.size());
+  for (const Column& column : columns_) columns.push_back({column.field.name(), column.header});
+  return format_parquet_header(header_, {.schema_text = format_schema(schema_)}, columns, sort_columns_);
 }
 
 std::string ColumnFormatter::format_rows(Bytes records, std::uint64_t first_ordinal) const {
-  if (records.empty()) return {};
-  parquet_protocol::BatchHeader header{.row_count = static_cast<std::uint32_t>(records.size() / schema_.record_size()),
-                                       .sort_column_count = count_ordered_columns(records)};
-  std::string bytes(sizeof header, '\0');
-  bytes.reserve(2 * records.size());
-  for (const Column& column : columns_) {
-    const ColumnParts parts = convert_column(column, records, first_ordinal);
-    append_value(parquet_protocol::ColumnData{parts.values.size() / column.header.value_size, parts.characters.size()},
-                 bytes);
-    append_part({reinterpret_cast<const char*>(parts.levels.data()), parts.levels.size() * sizeof(std::int16_t)},
-                bytes);
-    append_part(parts.values, bytes);
-    append_part(parts.characters, bytes);
-  }
-  header.byte_count = bytes.size() - sizeof header;
-  std::memcpy(bytes.data(), &header, sizeof header);
-  return bytes;
+  ParquetBatchBuilder batch(records.size() / schema_.record_size(), records.size());
+  for (const Column& column : columns_) batch.add_column(column.header, convert_column(column, records, first_ordinal));
+  return batch.finish(count_ordered_columns(records));
 }
 
-ColumnFormatter::ColumnParts ColumnFormatter::convert_column(const Column& column, Bytes records,
-                                                             std::uint64_t first_ordinal) const {
+ColumnParts ColumnFormatter::convert_column(const Column& column, Bytes records, std::uint64_t first_ordinal) const {
   const pb::SchemaField& field = column.field;
   const std::size_t record_size = schema_.record_size();
   const std::size_t row_count = records.size() / record_size;
   ColumnParts parts{.values = std::string(row_count * column.header.value_size, '\0')};
-  if (column.header.is_nullable != 0) parts.levels.assign(row_count, 1);
+  if (column.header.max_level != 0) parts.levels.assign(row_count, 1);
   if (field.type() == pb::SchemaField::text && column.encoding->is_utf8() && try_copy_ascii(column, records, parts))
     return parts;
   char* output = parts.values.data();
@@ -216,8 +191,7 @@ bool ColumnFormatter::try_copy_ascii(const Column& column, Bytes records, Column
     output = std::ranges::copy(text, output).out;
   }
   characters.resize(output - characters.data());
-  // A reduction, unlike a search, is vectorized.
-  if ((std::reduce(characters.begin(), characters.end(), '\0', std::bit_or<char>()) & 0x80) != 0) return false;
+  if (!is_ascii_text(characters)) return false;
   parts.characters = std::move(characters);
   return true;
 }

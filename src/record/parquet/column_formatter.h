@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "record/parquet/helper_protocol.h"
+#include "record/parquet/writer_messages.h"
 #include "record/schema/record_sink.h"
 #include "record/schema/schema.h"
 #include "record/schema/text_encoding.h"
@@ -14,7 +14,7 @@ namespace pipesort::record {
 // lists the types. Immutable.
 class ColumnFormatter final : public RowFormatter {
  public:
-  // The records are in the order of `sort_fields`, which may be empty. The counts of `header` are set here.
+  // The records are in the order of `sort_fields`, which may be empty.
   ColumnFormatter(pb::Schema schema, std::span<const SortField> sort_fields,
                   const parquet_protocol::FileHeader& header);
 
@@ -28,20 +28,13 @@ class ColumnFormatter final : public RowFormatter {
     const TextEncoding* encoding;
   };
 
-  // The parts of one column of a batch.
-  struct ColumnParts {
-    std::vector<std::int16_t> levels;
-    std::string values;
-    std::string characters;
-  };
-
   ColumnParts convert_column(const Column& column, Bytes records, std::uint64_t first_ordinal) const;
   // The fast path for text in UTF-8. Returns false, and sets no characters, unless all values are ASCII.
   bool try_copy_ascii(const Column& column, Bytes records, ColumnParts& parts) const;
   std::uint32_t count_ordered_columns(Bytes records) const;
 
   const pb::Schema schema_;
-  parquet_protocol::FileHeader header_;
+  const parquet_protocol::FileHeader header_;
   std::vector<Column> columns_;
   std::vector<parquet_protocol::SortColumn> sort_columns_;
 };
