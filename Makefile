@@ -10,7 +10,7 @@ BUILD_UNIT_TESTS = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --ta
 RUN_INTEGRATION_TESTS = PIPESORT_BINARY="$(BINARY)" /usr/bin/python3 -m pytest --numprocesses $(TEST_JOB_COUNT) \
 	$(PYTEST_OPTIONS)
 
-.PHONY: build configure parquet test-tools test test-all unit-test integration-test demo package clean
+.PHONY: build configure parquet test-tools test test-all unit-test integration-test demo package parquet-package clean
 .NOTPARALLEL:
 
 build: configure
@@ -56,6 +56,10 @@ package: build
 	scripts/install-packages.sh package
 	scripts/build-tarball.sh "$(BINARY)" dist
 	scripts/build-deb.sh "$(BINARY)" dist
+
+parquet-package: build parquet
+	scripts/install-packages.sh package
+	scripts/build-parquet-tarball.sh "$(BINARY)" dist
 
 clean:
 	rm -rf build build-* dist

@@ -6,14 +6,14 @@
 #include <parquet/column_reader.h>
 #include <parquet/file_reader.h>
 
-#include <mutex>
+#include <optional>
 
 #include "parquet_helper/file_description.h"
 
 namespace pipesort::parquet_helper {
 namespace {
 
-// The pipes to pipesort. Thread-safe.
+// The pipes to pipesort.
 class Connection {
  public:
   Connection(std::FILE* input, std::FILE* output) : input_(input), output_(output) {}
@@ -29,7 +29,6 @@ class Connection {
   }
 
   void fetch_range(const ByteRange& range, void* destination) {
-    const std::scoped_lock lock(mutex_);
     std::string body;
     append_value(range, body);
     send_message(MessageType::kRange, {&body, 1});
@@ -39,51 +38,43 @@ class Connection {
  private:
   std::FILE* const input_;
   std::FILE* const output_;
-  std::mutex mutex_;
 };
 
-// A file whose bytes pipesort reads.
+// A file whose bytes pipesort reads. The threads of the columns call ReadAt() of the base class, which takes a lock.
 class RemoteFile final : public arrow::io::RandomAccessFile {
  public:
   RemoteFile(Connection& connection, std::int64_t size, arrow::MemoryPool& pool)
       : connection_(connection), size_(size), pool_(pool) {}
 
-  using RandomAccessFile::ReadAt;
-
-  // The footer names all ranges, so none may be short.
-  arrow::Result<std::int64_t> ReadAt(std::int64_t offset, std::int64_t size, bool /*allows_short_read*/,
-                                     void* destination) override {
-    if (offset < 0 || size < 0 || offset > size_ - size) return arrow::Status::Invalid("a page lies outside the file");
-    const auto begin = static_cast<std::uint64_t>(offset);
+  arrow::Result<std::int64_t> Read(std::int64_t size, void* destination) override {
+    if (offset_ < 0 || size < 0 || offset_ > size_ - size)
+      return arrow::Status::Invalid("a page lies outside the file");
+    const auto begin = static_cast<std::uint64_t>(std::exchange(offset_, offset_ + size));
     if (size > 0) connection_.fetch_range({begin, begin + size}, destination);
     return size;
   }
 
-  arrow::Result<std::shared_ptr<arrow::Buffer>> ReadAt(std::int64_t offset, std::int64_t size,
-                                                       bool allows_short_read) override {
+  arrow::Result<std::shared_ptr<arrow::Buffer>> Read(std::int64_t size) override {
     ARROW_ASSIGN_OR_RAISE(std::shared_ptr<arrow::Buffer> buffer, arrow::AllocateBuffer(size, &pool_));
-    ARROW_RETURN_NOT_OK(ReadAt(offset, size, allows_short_read, buffer->mutable_data()));
+    ARROW_RETURN_NOT_OK(Read(size, buffer->mutable_data()));
     return buffer;
   }
 
+  arrow::Status Seek(std::int64_t offset) override {
+    offset_ = offset;
+    return arrow::Status::OK();
+  }
+
+  arrow::Result<std::int64_t> Tell() const override { return offset_; }
   arrow::Result<std::int64_t> GetSize() override { return size_; }
   arrow::Status Close() override { return arrow::Status::OK(); }
   bool closed() const override { return false; }
 
-  // Parquet's reader does not use the position.
-  arrow::Result<std::int64_t> Tell() const override { return make_position_error(); }
-  arrow::Status Seek(std::int64_t /*offset*/) override { return make_position_error(); }
-  arrow::Result<std::int64_t> Read(std::int64_t /*size*/, void* /*destination*/) override {
-    return make_position_error();
-  }
-  arrow::Result<std::shared_ptr<arrow::Buffer>> Read(std::int64_t /*size*/) override { return make_position_error(); }
-
  private:
-  static arrow::Status make_position_error() { return arrow::Status::NotImplemented("the file has no position"); }
-
   Connection& connection_;
   const std::int64_t size_;
   arrow::MemoryPool& pool_;
+  std::int64_t offset_ = 0;
 };
 
 // Arrow reports some failed allocations as invalid content, so this remembers them.

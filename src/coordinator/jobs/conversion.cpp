@@ -6,19 +6,32 @@
 #include "coordinator/jobs/mirror_comparison.h"
 #include "coordinator/protection/rack_protection.h"
 #include "coordinator/tasks/worker_selection.h"
+#include "record/formats/parquet_schema.h"
 
 namespace pipesort::coordinator {
 namespace {
 
-// Rethrows the failure of a batch, for tasks that have no second attempt.
-void require_converted_batches(const TaskOutcomes& outcomes) {
+// Returns an empty text if no task and no batch has failed.
+std::string describe_batch_failure(const TaskOutcomes& outcomes) {
   std::string failure = describe_first_failure(outcomes);
   for (const auto& [worker, outcome] : outcomes) {
     for (const pb::BatchResult& batch : outcome.report.dataset_result().batch_results()) {
       if (!batch.failure().empty()) failure = attribute_error(worker, batch.failure());
     }
   }
-  if (!failure.empty()) throw Error(ErrorCode::kFailed, "import cannot compare all mirrors: {}", failure);
+  return failure;
+}
+
+// The first file gives the order of the fields.
+pb::Schema merge_parquet_schemas(const TaskOutcomes& outcomes) {
+  std::map<std::size_t, const pb::ParquetSummary*> summaries;
+  for (const auto& [worker, outcome] : outcomes) {
+    for (const pb::BatchResult& batch : outcome.report.dataset_result().batch_results())
+      summaries[batch.index()] = &batch.parquet_summary();
+  }
+  pb::ParquetSummary total;
+  for (const auto& [index, summary] : summaries) record::merge_parquet_summary(*summary, total);
+  return record::derive_parquet_schema(total);
 }
 
 }  // namespace
@@ -35,6 +48,34 @@ void Conversion::start(pb::Manifest manifest, std::vector<ImportSource> sources,
   std::uint64_t file_bytes = 0;
   for (const ImportSource& source : sources_) file_bytes += source.get_file_size();
   header_.mutable_tally()->set_record_count(kGuessedRatio * file_bytes / header_.record_size());
+  const auto is_parquet = std::mem_fn(&ImportSource::is_parquet);
+  if (request_.has_schema() || std::ranges::none_of(sources_, is_parquet)) return sample_sources();
+  if (const auto other = std::ranges::find_if_not(sources_, is_parquet); other != sources_.end()) {
+    throw InvalidInputError("input file {} is no Parquet file, unlike other inputs; such files need --schema",
+                            other->holders.front().imported().path());
+  }
+  derive_schema();
+}
+
+void Conversion::derive_schema() {
+  context_.set_phase("schema");
+  std::vector<std::string> readers = list_live_workers(context_.get_workers());
+  const auto has_failed = [this](const std::string& worker) { return store_failures_.get_workers().contains(worker); };
+  if (!std::ranges::all_of(readers, has_failed)) std::erase_if(readers, has_failed);
+  tasks_.run(plan_parquet_summaries(create_tasks(), sources_, readers), [this](const TaskOutcomes& outcomes) {
+    exclude_store_failures(outcomes);
+    if (const std::string failure = describe_batch_failure(outcomes); !failure.empty()) {
+      schema_retries_.record_failure(failure);
+      return derive_schema();
+    }
+    *header_.mutable_schema() = *request_.mutable_schema() = merge_parquet_schemas(outcomes);
+    request_.set_record_size(header_.schema().record_size());
+    header_.set_record_size(request_.record_size());
+    sample_sources();
+  });
+}
+
+void Conversion::sample_sources() {
   context_.set_phase("sample");
   const std::size_t disk_count = count_placement_disks(make_nonempty_placement(context_.get_workers()));
   // A sample that has failed only makes the estimate worse.
@@ -45,7 +86,8 @@ void Conversion::start(pb::Manifest manifest, std::vector<ImportSource> sources,
                if (request_.mode() != pb::ImportRequest::mirrored) return plan_batches();
                context_.set_phase("compare");
                tasks_.run(plan_converted_mirror_scans(create_tasks(), sources_), [this](const TaskOutcomes& scans) {
-                 require_converted_batches(scans);
+                 if (const std::string failure = describe_batch_failure(scans); !failure.empty())
+                   throw Error(ErrorCode::kFailed, "import cannot compare all mirrors: {}", failure);
                  compare_mirrors(sources_, scans);
                  plan_batches();
                });

@@ -13,9 +13,9 @@ class Conversion final : public BatchOutput {
   // Gets the exact record counts, and throws if they are not as expected.
   using SourceValidator = std::function<void(const std::vector<ImportSource>& sources)>;
 
-  // `request` must outlive the object.
-  Conversion(JobContext& context, const pb::ImportRequest& request)
-      : BatchOutput(context, {.phase = "copy"}), request_(request) {}
+  // `request` must outlive the object. Without a schema, it gets that of Parquet files, with its record size.
+  Conversion(JobContext& context, pb::ImportRequest& request)
+      : BatchOutput(context, {.phase = "copy"}), request_(request), schema_retries_(context) {}
 
   // `manifest` needs source_files, and a header with record_size and the protection.
   void start(pb::Manifest manifest, std::vector<ImportSource> sources, SourceValidator validate_sources);
@@ -32,13 +32,16 @@ class Conversion final : public BatchOutput {
   void complete_manifest(pb::Manifest& manifest) override;
 
   ConversionTasks create_tasks() const { return {request_, header_, sources_, context_.get_workers()}; }
+  void derive_schema();
+  void sample_sources();
   void plan_batches();
   // A worker that cannot reach the object store gets no further batch.
   void exclude_store_failures(const TaskOutcomes& outcomes);
   // Replaces the batches of the parts of each of these sources by one.
   void join_batches(const std::set<std::size_t>& source_indexes);
 
-  const pb::ImportRequest& request_;
+  pb::ImportRequest& request_;
+  RetryBudget schema_retries_;
   StoreFailures store_failures_;
   google::protobuf::RepeatedPtrField<pb::SourceFiles> source_files_;
   std::vector<ImportSource> sources_;

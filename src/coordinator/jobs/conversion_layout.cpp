@@ -11,6 +11,23 @@ namespace {
 // Far above the bytes in which a worker looks for the end of a row.
 constexpr std::uint64_t kMinConversionPieceBytes = kMiB;
 
+std::vector<ConversionPiece> cut_row_groups(const ImportSource& source, std::size_t index, std::uint64_t piece_count) {
+  std::vector<ConversionPiece> pieces{{index}};
+  std::uint64_t first_row = 0;
+  std::uint64_t previous_share = 0;
+  for (const std::uint64_t row_count : source.row_group_row_counts) {
+    // The equal share of the rows that has the middle of the row group.
+    const auto share =
+        static_cast<std::uint64_t>(Uint128{first_row + row_count / 2} * piece_count / source.record_count);
+    if (row_count > 0 && std::exchange(previous_share, share) != share && first_row > 0)
+      pieces.push_back({index, pieces.back().end, pieces.back().end});
+    ++pieces.back().end;
+    pieces.back().record_count += row_count;
+    first_row += row_count;
+  }
+  return pieces;
+}
+
 std::vector<ConversionPiece> cut_source(const ImportSource& source, std::size_t index, const pb::ImportRequest& request,
                                         std::uint64_t batch_record_count) {
   const pb::ImportedFile& file = source.holders.front().imported();
@@ -18,11 +35,12 @@ std::vector<ConversionPiece> cut_source(const ImportSource& source, std::size_t 
   const std::uint64_t skipped_bytes = request.header_bytes() + request.trailer_bytes();
   const std::uint64_t data_bytes = subtract_saturating(file.size(), skipped_bytes);
   const std::uint64_t step = is_csv ? 1 : request.record_size();
-  const std::uint64_t count = std::min((source.record_count + batch_record_count / 2) / batch_record_count,
-                                       data_bytes / std::max(kMinConversionPieceBytes, step));
-  if (count < 2 || (source.encoding && source.encoding->compression != pb::uncompressed) ||
+  const std::uint64_t batch_count = (source.record_count + batch_record_count / 2) / batch_record_count;
+  if (batch_count > 1 && !source.row_group_row_counts.empty()) return cut_row_groups(source, index, batch_count);
+  const std::uint64_t count = std::min(batch_count, data_bytes / std::max(kMinConversionPieceBytes, step));
+  if (count < 2 || source.is_parquet() || (source.encoding && source.encoding->compression != pb::uncompressed) ||
       (is_csv && skipped_bytes > 0))
-    return {{index, 0, file.size()}};
+    return {{index, 0, file.size(), source.record_count}};
   // Otherwise only a read of the whole file would report it. The last line may lack CRLF.
   if (round_up(data_bytes, step) - data_bytes > 2)
     throw InvalidInputError("input file {}: {}", file.path(),
@@ -30,7 +48,8 @@ std::vector<ConversionPiece> cut_source(const ImportSource& source, std::size_t 
   std::vector<ConversionPiece> pieces;
   for (std::uint64_t rank = 1, offset = request.header_bytes(); rank <= count; ++rank) {
     offset += get_share(data_bytes / step, count, rank - 1) * step;
-    pieces.push_back({index, pieces.empty() ? 0 : pieces.back().end, rank == count ? file.size() : offset});
+    pieces.push_back({index, pieces.empty() ? 0 : pieces.back().end, rank == count ? file.size() : offset,
+                      divide_rounding_up(source.record_count, count)});
   }
   return pieces;
 }
@@ -65,7 +84,7 @@ std::vector<ConversionBatch> cut_conversion_batches(const std::vector<ImportSour
           batches.back().holders.emplace_back(holder.worker(), holder.disk_index());
       }
       batches.back().pieces.push_back(piece);
-      batches.back().record_count += divide_rounding_up(source.record_count, pieces.size());
+      batches.back().record_count += piece.record_count;
     }
     is_open = pieces.size() == 1;
   }

@@ -11,9 +11,11 @@ namespace pipesort::coordinator {
 // A user's file, or a part of it.
 struct ConversionPiece {
   std::size_t source_index = 0;
-  // Offsets in the file.
+  // As in pb::ConvertTask::Piece. The whole file ends at its size, also for Parquet.
   std::uint64_t begin = 0;
   std::uint64_t end = 0;
+  // An estimate.
+  std::uint64_t record_count = 0;
 };
 
 // Consecutive pieces, which one thread reads in order.
@@ -23,7 +25,8 @@ struct ConversionBatch : OutputBatch {
 };
 
 // Returns the batches of `sources`, in input order, with about `batch_record_count` records each by the sources'
-// counts. A batch has small files of mostly one disk, or one large file, or a part of one that is not compressed.
+// counts. A batch has small files of mostly one disk, or one large file, a part of one that is not compressed, or some
+// row groups.
 std::vector<ConversionBatch> cut_conversion_batches(const std::vector<ImportSource>& sources,
                                                     const pb::ImportRequest& request, std::uint64_t batch_record_count);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "coordinator/jobs/batch_output.h"
 #include "coordinator/jobs/ingest_layout.h"
@@ -38,7 +39,7 @@ pb::ConvertTask::Batch& ConversionTasks::add_batch(const std::string& reader, st
   pb::DatasetTaskSpec& spec = get_or_add_spec(specs_, reader, header_);
   pb::ConvertTask::Batch& batch = *spec.mutable_convert()->add_batches();
   batch.set_index(index);
-  for (const auto& [source_index, begin, end] : pieces) {
+  for (const auto& [source_index, begin, end, record_count] : pieces) {
     const ImportSource& source = sources_[source_index];
     pb::DataFile file = describe_source_range({&source, 0, 0, index % source.holders.size()}, reader, 1, workers_);
     add_holder_addresses(spec, workers_, file);
@@ -87,7 +88,9 @@ TaskSpecs plan_conversion_samples(ConversionTasks tasks, const std::vector<Impor
     const ImportSource& source = sources[index];
     const EncodingKey key = get_encoding_key(source);
     const bool is_chosen = ranks[key]++ % divide_rounding_up(counts[key], kSmallSampleCount) == 0;
-    if (!needs_estimate(source) || !(is_chosen || source.get_file_size() > total_bytes / (2 * disk_count))) continue;
+    // Only a sample lets a Parquet file be divided, and it reads only the footer.
+    const std::uint64_t large_bytes = total_bytes / ((source.is_parquet() ? 8 : 2) * disk_count);
+    if (!needs_estimate(source) || !(is_chosen || source.get_file_size() > large_bytes)) continue;
     const ConversionPiece piece{index, 0, source.get_file_size()};
     tasks.add_batch(source.holders[index % source.holders.size()].worker(), index, {&piece, 1});
   }
@@ -107,17 +110,21 @@ void estimate_record_counts(const TaskOutcomes& samples, const pb::ImportRequest
   std::map<EncodingKey, Ratio> ratios_by_encoding;
   for (const auto& [worker, outcome] : samples) {
     for (const pb::BatchResult& sample : outcome.report.dataset_result().batch_results()) {
-      if (!sample.failure().empty() || sample.consumed_bytes() == 0) continue;
-      for (Ratio* ratio :
-           {&ratios_by_source[sample.index()], &ratios_by_encoding[get_encoding_key(sources.at(sample.index()))]}) {
-        ratio->record_count += static_cast<double>(sample.record_count());
-        ratio->byte_count += static_cast<double>(sample.consumed_bytes());
+      ImportSource& source = sources.at(sample.index());
+      const auto& row_counts = sample.row_group_row_counts();
+      source.row_group_row_counts.assign(row_counts.begin(), row_counts.end());
+      const std::uint64_t byte_count = row_counts.empty() ? sample.consumed_bytes() : source.get_file_size();
+      if (!sample.failure().empty() || byte_count == 0) continue;
+      source.record_count = std::reduce(row_counts.begin(), row_counts.end(), sample.record_count());
+      for (Ratio* ratio : {&ratios_by_source[sample.index()], &ratios_by_encoding[get_encoding_key(source)]}) {
+        ratio->record_count += static_cast<double>(source.record_count);
+        ratio->byte_count += static_cast<double>(byte_count);
       }
     }
   }
   for (std::size_t index = 0; index < sources.size(); ++index) {
     ImportSource& source = sources[index];
-    if (!source.encoding) continue;
+    if (!source.encoding || !source.row_group_row_counts.empty()) continue;
     const std::uint64_t data_bytes =
         subtract_saturating(source.get_file_size(), request.header_bytes() + request.trailer_bytes());
     source.record_count = divide_rounding_up(data_bytes, request.record_size());
@@ -130,6 +137,28 @@ void estimate_record_counts(const TaskOutcomes& samples, const pb::ImportRequest
         std::ceil(std::min(static_cast<double>(source.get_file_size()) * ratio.record_count / ratio.byte_count,
                            kMaxEstimateBytes / request.record_size())));
   }
+}
+
+TaskSpecs plan_parquet_summaries(ConversionTasks tasks, const std::vector<ImportSource>& sources,
+                                 const std::vector<std::string>& readers) {
+  // A summary has an entry for each column, so there should not be one for each small file.
+  const std::size_t max_piece_count = divide_rounding_up(sources.size(), kExternalStreamCount * readers.size());
+  std::map<std::string, std::vector<ConversionPiece>> pieces_by_reader;
+  for (std::size_t index = 0; index < sources.size(); ++index) {
+    const ImportSource& source = sources[index];
+    const std::string& holder = source.holders[index % source.holders.size()].worker();
+    pieces_by_reader[std::ranges::count(readers, holder) > 0 ? holder : readers[index % readers.size()]].push_back(
+        {index, 0, source.get_file_size()});
+  }
+  for (const auto& [reader, pieces] : pieces_by_reader) {
+    for (std::size_t rank = 0; rank < pieces.size(); rank += max_piece_count) {
+      tasks.add_batch(reader, pieces[rank].source_index,
+                      std::span(pieces).subspan(rank, std::min(max_piece_count, pieces.size() - rank)));
+    }
+  }
+  pb::ConvertTask options;
+  options.set_summarizes_parquet(true);
+  return tasks.take_specs(options);
 }
 
 TaskSpecs plan_converted_mirror_scans(ConversionTasks tasks, const std::vector<ImportSource>& sources) {

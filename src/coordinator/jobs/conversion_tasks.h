@@ -37,6 +37,11 @@ TaskSpecs plan_conversion_samples(ConversionTasks tasks, const std::vector<Impor
 void estimate_record_counts(const TaskOutcomes& samples, const pb::ImportRequest& request,
                             std::vector<ImportSource>& sources);
 
+// Returns tasks with which `readers` summarize the sources, which are Parquet files. The index of each batch is that of
+// its first source.
+TaskSpecs plan_parquet_summaries(ConversionTasks tasks, const std::vector<ImportSource>& sources,
+                                 const std::vector<std::string>& readers);
+
 // Returns tasks with which each holder of a source that has an encoding and several holders computes its tally.
 TaskSpecs plan_converted_mirror_scans(ConversionTasks tasks, const std::vector<ImportSource>& sources);
 

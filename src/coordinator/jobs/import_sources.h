@@ -25,7 +25,10 @@ struct ImportSource {
   std::uint32_t glob_index = 0;
   // Present if only a Conversion can read it. The record count is then unknown or an estimate, until that has ended.
   std::optional<record::FileEncoding> encoding = std::nullopt;
+  // Of a Parquet file that has been sampled.
+  std::vector<std::uint64_t> row_group_row_counts = {};
 
+  bool is_parquet() const { return encoding && encoding->format == pb::parquet; }
   std::uint64_t get_file_size() const { return holders.front().imported().size(); }
 };
 

@@ -47,9 +47,9 @@ class ColumnConverter {
     conversion_ = *conversion;
   }
 
-  // A character of a code page takes up to three bytes. The rest allows for blanks, and a number's sign and point.
+  // A character of a code page takes up to three bytes. The rest allows for blanks, and for the zeros of a scale.
   parquet_protocol::SelectedColumn get_selection() const {
-    return {static_cast<std::uint32_t>(column_index_), 3 * field_.length + 32};
+    return {static_cast<std::uint32_t>(column_index_), 3 * field_.length + 32 + std::abs(field_.scale)};
   }
 
   // The field of the first row is at `output`, and has its padding. Throws ParquetValueError.

@@ -1,5 +1,10 @@
 #include "worker/tasks/batch_reader.h"
 
+#include <algorithm>
+
+#include "record/formats/parquet_schema.h"
+#include "worker/tasks/piece_file.h"
+
 namespace pipesort::worker {
 namespace {
 
@@ -12,6 +17,13 @@ const pb::ImportedFile& get_piece_file(const pb::ConvertTask::Piece& piece) { re
 bool has_cut_start(const pb::ConvertTask::Piece& piece) { return piece.begin() > 0; }
 bool has_cut_end(const pb::ConvertTask::Piece& piece) { return piece.end() < get_piece_file(piece).size(); }
 bool is_csv_piece(const pb::ConvertTask::Piece& piece) { return piece.encoding().format() == pb::csv; }
+
+bool is_parquet_piece(const pb::ConvertTask::Piece& piece) { return piece.encoding().format() == pb::parquet; }
+std::string get_piece_name(const pb::ConvertTask::Piece& piece) { return "input file " + get_piece_file(piece).path(); }
+
+bool needs_random_access(const pb::ConvertTask::Piece& piece) {
+  return is_parquet_piece(piece) && get_piece_file(piece).size() > kMaxBufferedParquetBytes;
+}
 
 // The start of the file determines how a later part is decoded and checked. The range is empty for the first part.
 SourceByteRange get_head_range(const pb::ConvertTask::Piece& piece, const pb::DatasetTaskSpec& spec) {
@@ -28,6 +40,11 @@ std::uint64_t get_overlap_size(const pb::ConvertTask::Piece& piece) {
 std::vector<SourceByteRange> list_byte_ranges(const pb::ConvertTask::Batch& batch, const pb::DatasetTaskSpec& spec) {
   std::vector<SourceByteRange> ranges;
   for (const pb::ConvertTask::Piece& piece : batch.pieces()) {
+    if (is_parquet_piece(piece)) {
+      if (const std::uint64_t size = get_piece_file(piece).size(); size > 0 && !needs_random_access(piece))
+        ranges.push_back({&piece.holders(), 0, size});
+      continue;
+    }
     if (has_cut_start(piece)) ranges.push_back(get_head_range(piece, spec));
     if (piece.end() > piece.begin())
       ranges.push_back({&piece.holders(), piece.begin(), piece.end() + get_overlap_size(piece)});
@@ -72,8 +89,7 @@ class BatchReader::PieceBytes final : public record::ByteSource {
 
  private:
   void read_exactly(MutableBytes destination, const std::stop_token& stop) {
-    if (files_.read(destination, stop) < destination.size())
-      throw IoError("input file {} has fewer bytes than were listed", get_piece_file(piece_).path());
+    read_listed_bytes(files_, destination, get_piece_file(piece_), stop);
   }
 
   std::string read_window(std::size_t size, const std::stop_token& stop) {
@@ -98,13 +114,19 @@ class BatchReader::PieceBytes final : public record::ByteSource {
 };
 
 BatchReader::BatchReader(TaskRun& run, const pb::ConvertTask::Batch& batch, record::DecodeOptions decoding,
-                         std::size_t memory_bytes, const std::stop_token& stop)
-    : spec_(run.get_spec()),
+                         record::ParquetReader& parquet_reader, std::size_t memory_bytes, const std::stop_token& stop)
+    : run_(run),
+      spec_(run.get_spec()),
       batch_(batch),
       decoding_(std::move(decoding)),
-      files_(open_source_bytes(run, list_byte_ranges(batch, spec_), memory_bytes, stop)) {}
+      parquet_reader_(parquet_reader),
+      memory_bytes_(memory_bytes) {
+  if (std::ranges::all_of(batch.pieces(), needs_random_access)) return;
+  if (std::ranges::any_of(batch.pieces(), needs_random_access)) memory_bytes_ /= 2;
+  files_ = open_source_bytes(run, list_byte_ranges(batch, spec_), memory_bytes_, stop);
+}
 
-BatchReader::~BatchReader() = default;
+BatchReader::~BatchReader() { parquet_reader_.close(); }
 
 std::size_t BatchReader::read(MutableBytes destination, const std::stop_token& stop) {
   std::size_t filled_size = 0;
@@ -117,27 +139,60 @@ std::size_t BatchReader::read(MutableBytes destination, const std::stop_token& s
     finished_piece_bytes_ += get_piece().end() - get_piece().begin();
     record_counts_.push_back(std::exchange(record_bytes_, 0) / spec_.record_size());
     records_.reset();
+    piece_bytes_.reset();
   }
   return filled_size;
 }
 
-std::uint64_t BatchReader::get_consumed_bytes() const {
-  if (!records_) return finished_piece_bytes_;
-  return finished_piece_bytes_ + records_->get_decompressed_input_bytes().value_or(piece_bytes_->get_consumed_bytes());
+std::vector<std::uint64_t> BatchReader::read_row_group_counts(const std::stop_token& stop) {
+  return parquet_reader_.open(get_piece_name(get_piece()), *open_parquet_file(get_piece(), stop), stop)
+      .row_group_row_counts;
 }
 
-bool BatchReader::is_in_partial_file() const { return has_cut_start(get_piece()) || has_cut_end(get_piece()); }
+pb::ParquetSummary BatchReader::summarize_files(const std::stop_token& stop) {
+  pb::ParquetSummary total;
+  for (const pb::ConvertTask::Piece& piece : batch_.pieces()) {
+    record::merge_parquet_summary(
+        record::summarize_parquet_file(get_piece_name(piece), *open_parquet_file(piece, stop), parquet_reader_, stop),
+        total);
+  }
+  return total;
+}
+
+std::uint64_t BatchReader::get_consumed_bytes() const {
+  if (!piece_bytes_ || !records_) return finished_piece_bytes_;
+  return finished_piece_bytes_ +
+         static_cast<const record::RecordSource&>(*records_).get_decompressed_input_bytes().value_or(
+             piece_bytes_->get_consumed_bytes());
+}
+
+bool BatchReader::is_in_partial_file() const {
+  return !is_parquet_piece(get_piece()) && (has_cut_start(get_piece()) || has_cut_end(get_piece()));
+}
+
+std::unique_ptr<record::RandomAccessFile> BatchReader::open_parquet_file(const pb::ConvertTask::Piece& piece,
+                                                                         const std::stop_token& stop) {
+  if (needs_random_access(piece)) return open_piece_file(run_, piece, memory_bytes_);
+  std::string contents(get_piece_file(piece).size(), '\0');
+  read_listed_bytes(*files_, std::as_writable_bytes(std::span(contents)), get_piece_file(piece), stop);
+  return create_memory_file(std::move(contents));
+}
 
 void BatchReader::open_piece(const std::stop_token& stop) {
   const pb::ConvertTask::Piece& piece = get_piece();
   const pb::ConvertTask& task = spec_.convert();
+  if (is_parquet_piece(piece)) {
+    records_ = record::create_parquet_source(
+        {get_piece_name(piece), decoding_.parquet_mapping, decoding_.thread_count, {piece.begin(), piece.end()}},
+        open_parquet_file(piece, stop), parquet_reader_);
+    return;
+  }
   piece_bytes_ = std::make_unique<PieceBytes>(piece, spec_, *files_, stop);
   const record::InputLayout layout{spec_.record_size(), has_cut_start(piece) ? 0 : task.header_bytes(),
                                    has_cut_end(piece) ? 0 : task.trailer_bytes(), task.record_format()};
   records_ = std::make_unique<record::RecordSource>(
-      record::RecordSourceOptions{"input file " + get_piece_file(piece).path(), layout,
-                                  record::FileEncoding::from_message(piece.encoding()), decoding_,
-                                  piece_bytes_->get_file_head()},
+      record::RecordSourceOptions{get_piece_name(piece), layout, record::FileEncoding::from_message(piece.encoding()),
+                                  decoding_, piece_bytes_->get_file_head()},
       *piece_bytes_);
 }
 

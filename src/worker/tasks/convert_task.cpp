@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "record/formats/csv_mapping.h"
 #include "util/concurrency/wait.h"
 #include "util/utf8.h"
 #include "worker/tasks/batch_reader.h"
@@ -16,6 +15,8 @@ constexpr std::size_t kMaxConversionReaderBytes = 128 * kMiB;
 constexpr std::size_t kMaxConversionThreadCount = 8;
 // Of the reads of one stream. Fewer streams with this much are faster than more with less.
 constexpr std::size_t kMinConversionStageBytes = kMiB;
+// For the pages of a stream. Less means small reads, or streams that wait for each other.
+constexpr std::size_t kMinParquetPageBytes = 16 * kMiB;
 // A sample is read in small steps, and stops early.
 constexpr std::size_t kSampleStepBytes = 16 * kKiB;
 constexpr std::size_t kSampleReaderBytes = 512 * kKiB;
@@ -28,7 +29,7 @@ struct ConversionBudget {
   std::size_t heap_bytes = 0;
   std::size_t reader_bytes = 0;
   StripePool stripes;
-  // For the zstd frames of all streams.
+  // For the zstd frames and the Parquet pages of all streams.
   std::size_t window_bytes = 0;
 };
 
@@ -41,21 +42,26 @@ struct ConversionShape {
     for (const pb::ConvertTask::Batch& batch : task.batches()) {
       for (const pb::ConvertTask::Piece& piece : batch.pieces()) {
         if (piece.encoding().format() == pb::csv) encoding.format = pb::csv;
+        has_parquet |= piece.encoding().format() == pb::parquet;
         encoding.compression = std::max(encoding.compression, piece.encoding().compression());
       }
     }
   }
 
   std::size_t get_heap_bytes(std::size_t thread_count) const {
-    return record::get_record_source_memory(layout, encoding, thread_count) + output.get_heap_bytes() +
+    const std::size_t parquet_bytes =
+        has_parquet ? record::get_parquet_source_memory(layout.record_size, thread_count) + kMaxBufferedParquetBytes
+                    : 0;
+    return record::get_record_source_memory(layout, encoding, thread_count) + parquet_bytes + output.get_heap_bytes() +
            connection_bytes;
   }
 
   const pb::ConvertTask& task;
   const record::InputLayout layout;
   const OutputShape output;
-  // The most demanding of all pieces.
+  // The most demanding of all pieces, except Parquet, whose helper keeps running beside them.
   record::FileEncoding encoding;
+  bool has_parquet = false;
   // Of a connection to the object store.
   std::size_t connection_bytes = 0;
 };
@@ -67,15 +73,19 @@ ConversionBudget plan_conversion_budget(const TaskRun& run) {
   const std::size_t task_bytes = run.get_stream_memory_bytes(1, SIZE_MAX);
   const std::size_t min_pool_bytes = shape.output.get_min_pool_bytes();
   const std::size_t min_stream_bytes = shape.get_heap_bytes(1) + kMinConversionStageBytes + min_pool_bytes;
+  const std::size_t min_page_bytes = shape.has_parquet ? kMinParquetPageBytes : 0;
   // A single stream may use the part of the arena that otherwise serves others.
-  if (min_stream_bytes > task_bytes + task_bytes / 2) {
+  if (min_stream_bytes + min_page_bytes > task_bytes + task_bytes / 2) {
     throw InsufficientMemoryError("the conversion needs memory_bytes={} of a worker, but has {}; raise its memory",
-                                  min_stream_bytes, task_bytes);
+                                  min_stream_bytes + min_page_bytes, task_bytes);
   }
   ConversionBudget budget;
-  if (shape.encoding.compression == pb::zstd)
-    budget.window_bytes = std::min({task_bytes / 2, subtract_saturating(task_bytes, min_stream_bytes), 4 * kGiB});
-  const std::size_t max_stream_count = std::min<std::size_t>(shape.task.stream_count(), shape.task.batches_size());
+  std::size_t max_stream_count = std::min<std::size_t>(shape.task.stream_count(), shape.task.batches_size());
+  if (shape.encoding.compression == pb::zstd || shape.has_parquet) {
+    budget.window_bytes = std::max(
+        min_page_bytes, std::min({task_bytes / 2, subtract_saturating(task_bytes, min_stream_bytes), 4 * kGiB}));
+  }
+  if (shape.has_parquet) max_stream_count = std::min(max_stream_count, budget.window_bytes / min_page_bytes);
   budget.stream_count =
       std::max<std::size_t>(1, std::min((task_bytes - budget.window_bytes) / min_stream_bytes, max_stream_count));
   const std::size_t stream_bytes = std::max(min_stream_bytes, (task_bytes - budget.window_bytes) / budget.stream_count);
@@ -112,7 +122,9 @@ record::WindowReserver create_window_reserver(const TaskRun& run, std::size_t ma
 struct ConversionState {
   explicit ConversionState(TaskRun& task_run) : run(task_run) {
     const pb::ConvertTask& task = run.get_spec().convert();
-    if (task.has_schema()) decoding.csv_mapping = record::create_csv_mapping(task.schema());
+    if (task.has_schema()) decoding.set_schema(task.schema());
+    decoding.parquet_memory = {round_down(budget.window_bytes / budget.stream_count, kIoAlignment),
+                               round_down(budget.window_bytes, kIoAlignment)};
     // Further threads would read ahead of a sample.
     decoding.thread_count = task.is_sample() ? 1 : budget.thread_count;
     decoding.reserve_window = create_window_reserver(run, budget.window_bytes);
@@ -135,6 +147,7 @@ class ConversionStream {
         record_size_(run_.get_spec().record_size()),
         stop_(stop),
         heap_(run_.get_context().storage.arena->withhold(state.budget.heap_bytes, stop)),
+        parquet_reader_(state.decoding.get_parquet_options()),
         writer_(run_,
                 {state.budget.stripes, state.budget.thread_count, task_.compresses(), state.parity.get(),
                  task_.max_record_count()},
@@ -152,9 +165,17 @@ class ConversionStream {
     result.set_index(batch.index());
     std::optional<BatchReader> reader;
     try {
-      reader.emplace(run_, batch, state_.decoding, task_.is_sample() ? kSampleReaderBytes : state_.budget.reader_bytes,
-                     stop_);
-      task_.is_sample() ? sample_records(*reader, result) : write_records(batch, *reader, result);
+      reader.emplace(run_, batch, state_.decoding, parquet_reader_,
+                     task_.is_sample() ? kSampleReaderBytes : state_.budget.reader_bytes, stop_);
+      if (task_.summarizes_parquet()) {
+        *result.mutable_parquet_summary() = reader->summarize_files(stop_);
+      } else if (!task_.is_sample()) {
+        write_records(batch, *reader, result);
+      } else if (batch.pieces(0).encoding().format() == pb::parquet) {
+        for (const std::uint64_t count : reader->read_row_group_counts(stop_)) result.add_row_group_row_counts(count);
+      } else {
+        sample_records(*reader, result);
+      }
     } catch (const Error& error) {
       throw_if_cancelled(stop_);
       if (is_object_source_failure(error)) throw;
@@ -198,6 +219,7 @@ class ConversionStream {
   const std::size_t record_size_;
   const std::stop_token stop_;
   const Buffer heap_;
+  record::ParquetReader parquet_reader_;
   BatchWriter writer_;
 };
 

@@ -40,8 +40,8 @@ PieceEncoder::PieceEncoder(TaskRun& run, const Limits& limits, const std::stop_t
     --options_.thread_count;
   // The helper program cannot do with less.
   if (options_.encoding.format == pb::parquet && record::estimate_sink_memory(options_) > limits.max_heap_bytes) {
-    throw RefusedError("memory={} bytes is too small to write Parquet; set it to at least 256MiB",
-                       run.get_context().hardware.memory_bytes());
+    throw InsufficientMemoryError("memory={} bytes is too small to write Parquet; set it to at least 256MiB",
+                                  run.get_context().hardware.memory_bytes());
   }
   const std::size_t heap_bytes = std::min(record::estimate_sink_memory(options_), limits.max_heap_bytes);
   if (heap_bytes > 0) withheld_ = run.get_context().storage.arena->withhold(heap_bytes, stop);

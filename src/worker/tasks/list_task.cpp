@@ -88,6 +88,7 @@ pb::ListedFile inspect_match(const std::string& path, const pb::Replica& replica
   listed.set_is_remote(major(status.st_dev) == 0 && is_on_remote_file_system(path));
   if (const auto encoding = record::choose_input_encoding(path, task.format(), task.has_schema());
       !encoding.is_plain()) {
+    record::validate_input_encoding(path, encoding, layout);
     *listed.mutable_encoding() = encoding.to_message();
     listed.mutable_file()->clear_offset();
     return listed;

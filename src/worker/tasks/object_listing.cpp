@@ -5,6 +5,7 @@
 
 #include "net/rpc/channel.h"
 #include "record/formats/file_encoding.h"
+#include "record/input_validation.h"
 #include "storage/files/export_file_name.h"
 #include "storage/input_selection.h"
 #include "util/fingerprint.h"
@@ -206,9 +207,12 @@ class ObjectListing {
     file.set_content_fingerprint(compute_fingerprint(object.etag));
     file.set_is_external(true);
     listed.set_glob_index(glob_index);
-    *listed.mutable_encoding() =
-        record::choose_input_encoding(file.path(), task_.format(), task_.has_schema()).to_message();
-    if (task_.record_format() == pb::auto_detect) record::refuse_other_compression(file.path());
+    const record::FileEncoding encoding =
+        record::choose_input_encoding(file.path(), task_.format(), task_.has_schema());
+    record::validate_input_encoding(
+        file.path(), encoding,
+        {run_.get_spec().record_size(), task_.header_bytes(), task_.trailer_bytes(), task_.record_format()});
+    *listed.mutable_encoding() = encoding.to_message();
     *result_.mutable_serialized_listing() += entry.SerializeAsString();
   }
 

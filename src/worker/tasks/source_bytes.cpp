@@ -54,4 +54,10 @@ std::unique_ptr<record::ByteSource> open_source_bytes(TaskRun& run, const std::v
   return std::make_unique<ImportedByteSource>(run, files, memory_bytes, stop);
 }
 
+void read_listed_bytes(record::ByteSource& source, MutableBytes destination, const pb::ImportedFile& file,
+                       const std::stop_token& stop) {
+  if (source.read(destination, stop) < destination.size())
+    throw IoError("input file {} has fewer bytes than were listed", file.path());
+}
+
 }  // namespace pipesort::worker

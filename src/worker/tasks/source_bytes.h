@@ -21,4 +21,8 @@ struct SourceByteRange {
 std::unique_ptr<record::ByteSource> open_source_bytes(TaskRun& run, const std::vector<SourceByteRange>& ranges,
                                                       std::size_t memory_bytes, const std::stop_token& stop);
 
+// Fills `destination` from `source`, which is such a concatenation, and is now in `file`. Throws IoError if it ends.
+void read_listed_bytes(record::ByteSource& source, MutableBytes destination, const pb::ImportedFile& file,
+                       const std::stop_token& stop);
+
 }  // namespace pipesort::worker

@@ -1,9 +1,11 @@
 """get, sort-file and export write Parquet that DuckDB and pyarrow read exactly."""
 
+import re
 import shutil
 import struct
 import subprocess
 from decimal import Decimal
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -156,6 +158,23 @@ def test_export_is_refused_if_the_helper_would_exceed_the_memory(start_cluster, 
     sort_payments(cluster, tmp_path, 100)
     result = cluster.run("export", "output", "night", "--format", "parquet", expected_exit_code=EXIT_REFUSED)
     assert "too small to write Parquet" in result.stderr
+
+
+@needs_parquet
+@pytest.mark.skipif(not shutil.which("patchelf"), reason="run make package")
+def test_unpacked_helper_needs_nothing_of_the_build_directory(tmp_path):
+    """The layout is that of the Debian package, whose command is a symbolic link."""
+    programs = tmp_path / "lib"
+    programs.mkdir()
+    (_, *arguments), output = copy_program(programs)
+    (tmp_path / "pipesort").symlink_to("lib/pipesort")
+    script = Path(__file__).parents[3] / "scripts" / "build-parquet-tarball.sh"
+    archive = subprocess.run([script, BINARY, tmp_path], stdout=subprocess.PIPE, check=True).stdout.strip()
+    subprocess.run(["tar", "--extract", "--file", archive, "--directory", programs], check=True)
+    subprocess.run([tmp_path / "pipesort", *arguments], check=True)
+    assert len(read_parquet(output)["rows"]) == 100_000
+    libraries = subprocess.run(["ldd", programs / "pipesort-parquet"], stdout=subprocess.PIPE, text=True).stdout
+    assert all(path.startswith((str(programs), "/lib")) for path in re.findall(r"=> (\S+)", libraries))
 
 
 @pytest.mark.core

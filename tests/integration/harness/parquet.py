@@ -1,7 +1,8 @@
-"""Reads Parquet files with DuckDB and pyarrow, which scripts/install-conda-packages.sh installs beside the program."""
+"""Reads and writes Parquet files with DuckDB and pyarrow, which `make test-tools` installs beside the program."""
 
 import pickle
 import subprocess
+import textwrap
 
 import pytest
 
@@ -37,3 +38,28 @@ def read_parquet(*paths):
     content = pickle.loads(output)
     assert content.pop("duckdb_rows") == content["rows"]
     return content
+
+
+def run_writer_program(program, *paths):
+    """Runs Python code that has `paths`, `pa` and `pq` of pyarrow, and `sql` of DuckDB. Returns what it prints."""
+    prelude = (
+        "import sys, duckdb, pyarrow as pa, pyarrow.parquet as pq; paths = sys.argv[1:]\n"
+        "sql = duckdb.connect(config={'autoinstall_known_extensions': False}).sql\n"
+    )
+    command = [READER_PYTHON, "-c", prelude + textwrap.dedent(program), *paths]
+    return subprocess.run(command, stdout=subprocess.PIPE, check=True, text=True).stdout
+
+
+def write_duckdb_file(path, query, options=""):
+    copy = f"COPY ({query}) TO '{path}' (FORMAT parquet{', ' if options else ''}{options})"
+    run_writer_program(f"sql({copy!r})")
+    return path
+
+
+def select_payments(row_count, first_id=0):
+    """Returns the query with the rows of harness.feeds.make_payments(), in another order and with further columns."""
+    return f"""
+        SELECT [i, i] AS tags,
+            ((i * 7919 % 1000 - 500) || '.' || lpad((i % 100)::text, 2, '0'))::DECIMAL(9, 2) AS Amount,
+            ['Kiosk', 'Shop, North', 'Say "hi"', 'Müller'][i % 4 + 1] AS shop, md5(i::text) AS note, i AS id
+        FROM range({first_id}, {first_id + row_count}) AS numbers(i)"""

@@ -136,7 +136,8 @@ TEST(FileEncodingTest, FollowsTheExtensionsUnlessAFormatIsGiven) {
   EXPECT_TRUE(choose_file_encoding("a.gz/part-0").is_plain());
   EXPECT_TRUE(choose_input_encoding("a.csv", pb::by_extension, /*has_schema=*/false).is_plain());
   EXPECT_THROW(choose_input_encoding("a", pb::csv, /*has_schema=*/false), InvalidInputError);
-  EXPECT_THROW(choose_input_encoding("a.parquet", pb::by_extension, /*has_schema=*/true), InvalidInputError);
+  for (const char* name : {"a.snappy.parquet", "a.parquet.gzip", "a.parquet.snappy"})
+    EXPECT_EQ(choose_input_encoding(name, pb::by_extension, /*has_schema=*/false), FileEncoding{pb::parquet});
   EXPECT_EQ(get_file_extensions({pb::csv, pb::zstd}), ".csv.zst");
 }
 
