@@ -1,7 +1,7 @@
-// The rates of reading and writing users' files of card transactions, in bytes of the uncompressed file.
+// The rates of reading and writing users' files of card transactions, in bytes of the uncompressed file, or for
+// Parquet in bytes of records. Parquet needs pipesort-parquet beside the program.
 #include <benchmark/benchmark.h>
-
-#include "record/formats/csv_mapping.h"
+#include <sys/resource.h>
 #include "record/formats/file_sink.h"
 #include "record/formats/record_source.h"
 #include "record/generator.h"
@@ -11,7 +11,7 @@ namespace pipesort::record {
 namespace {
 
 constexpr std::size_t kRecordSize = 100;
-constexpr std::uint64_t kRecordCount = 1'000'000;
+constexpr std::uint64_t kRecordCount = 4'000'000;
 
 pb::Schema make_transaction_schema() {
   pb::Schema schema;
@@ -25,14 +25,16 @@ pb::Schema make_transaction_schema() {
   return schema;
 }
 
-std::vector<std::byte> encode_transactions(const FileSinkOptions& options) {
+void encode_transactions(const FileSinkOptions& options, ByteSink write_bytes) {
   static const std::vector<std::byte> kRecords = generate_records({"transactions", kRecordSize, kRecordCount});
-  std::vector<std::byte> file;
-  file.reserve(2 * kRecords.size());
-  const auto sink = create_file_sink(options, make_transaction_schema(),
-                                     [&](Bytes bytes) { file.insert(file.end(), bytes.begin(), bytes.end()); });
+  const auto sink = create_file_sink(options, make_transaction_schema(), std::move(write_bytes));
   sink->write(kRecords);
   sink->finish();
+}
+
+std::vector<std::byte> encode_transactions(const FileSinkOptions& options) {
+  std::vector<std::byte> file;
+  encode_transactions(options, [&](Bytes bytes) { file.insert(file.end(), bytes.begin(), bytes.end()); });
   return file;
 }
 
@@ -51,26 +53,54 @@ std::vector<std::byte> quote_all_values(Bytes file) {
   return quoted;
 }
 
+// Includes the helpers that have ended.
+double get_cpu_seconds() {
+  double seconds = 0;
+  for (const int processes : {RUSAGE_SELF, RUSAGE_CHILDREN}) {
+    rusage usage{};
+    getrusage(processes, &usage);
+    for (const timeval& time : {usage.ru_utime, usage.ru_stime})
+      seconds += static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_usec) / 1e6;
+  }
+  return seconds;
+}
+
+// Repeats `process`, which handles `size` bytes.
+void measure_rates(benchmark::State& state, std::size_t size, const std::function<void()>& process) {
+  const double start_seconds = get_cpu_seconds();
+  while (state.KeepRunning()) process();
+  const std::int64_t byte_count = static_cast<std::int64_t>(size) * state.iterations();
+  state.SetBytesProcessed(byte_count);
+  state.counters["mb_per_cpu_second"] = static_cast<double>(byte_count) / 1e6 / (get_cpu_seconds() - start_seconds);
+}
+
+std::size_t get_uncompressed_size(pb::FileFormat format) {
+  return encode_transactions({{format == pb::parquet ? pb::records : format}}).size();
+}
+
 // The argument is the thread count.
 void read_file(benchmark::State& state, FileEncoding encoding, bool quotes_all = false) {
   std::vector<std::byte> file = encode_transactions({encoding});
   if (quotes_all) file = quote_all_values(file);
-  const std::size_t size = quotes_all ? file.size() : encode_transactions({{encoding.format}}).size();
-  const DecodeOptions decoding{.csv_mapping = create_csv_mapping(make_transaction_schema()),
-                               .thread_count = static_cast<std::size_t>(state.range())};
+  DecodeOptions decoding{.thread_count = static_cast<std::size_t>(state.range())};
+  decoding.set_schema(make_transaction_schema());
   std::vector<std::byte> block(kMiB);
-  while (state.KeepRunning()) {
+  measure_rates(state, quotes_all ? file.size() : get_uncompressed_size(encoding.format), [&] {
     MemorySource input(file);
-    RecordSource source({"input", {kRecordSize}, encoding, decoding}, input);
-    while (source.read(block, {}) > 0) benchmark::ClobberMemory();
-  }
-  state.SetBytesProcessed(static_cast<std::int64_t>(size) * state.iterations());
+    ParquetReader reader(decoding.get_parquet_options());
+    const std::unique_ptr<ByteSource> source =
+        encoding.format == pb::parquet
+            ? create_parquet_source({"input", decoding.parquet_mapping, decoding.thread_count},
+                                    std::make_unique<MemoryFile>(file), reader)
+            : std::make_unique<RecordSource>(RecordSourceOptions{"input", {kRecordSize}, encoding, decoding}, input);
+    while (source->read(block, {}) > 0) benchmark::ClobberMemory();
+  });
 }
 
 void write_file(benchmark::State& state, FileEncoding encoding) {
-  const std::size_t size = encode_transactions({{encoding.format}}).size();
-  while (state.KeepRunning()) encode_transactions({encoding, false, static_cast<std::size_t>(state.range())});
-  state.SetBytesProcessed(static_cast<std::int64_t>(size) * state.iterations());
+  measure_rates(state, get_uncompressed_size(encoding.format), [&] {
+    encode_transactions({encoding, false, static_cast<std::size_t>(state.range())}, [](Bytes /*bytes*/) {});
+  });
 }
 
 void use_thread_counts(benchmark::internal::Benchmark* benchmark) {
@@ -82,6 +112,8 @@ BENCHMARK_CAPTURE(read_file, zstd, {pb::records, pb::zstd})->Arg(1);
 BENCHMARK_CAPTURE(read_file, csv, {pb::csv})->Apply(use_thread_counts);
 BENCHMARK_CAPTURE(read_file, quoted_csv, {pb::csv}, true)->Apply(use_thread_counts);
 BENCHMARK_CAPTURE(read_file, csv_gzip, {pb::csv, pb::gzip})->Apply(use_thread_counts);
+BENCHMARK_CAPTURE(read_file, parquet, {pb::parquet})->Apply(use_thread_counts);
+BENCHMARK_CAPTURE(write_file, parquet, {pb::parquet})->Apply(use_thread_counts);
 BENCHMARK_CAPTURE(write_file, gzip, {pb::records, pb::gzip})->Apply(use_thread_counts);
 BENCHMARK_CAPTURE(write_file, zstd, {pb::records, pb::zstd})->Apply(use_thread_counts);
 BENCHMARK_CAPTURE(write_file, csv, {pb::csv})->Apply(use_thread_counts);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include "record/formats/record_encoder.h"
 #include "record/schema/schema.h"
-#include "util/utf8.h"
 
 namespace pipesort::record {
 namespace {
@@ -30,18 +29,13 @@ class SchemaColumns {
                               names_.front());
     }
     std::vector<std::size_t> indexes;
-    std::vector<bool> has_field(header.names.size());
+
     for (const std::optional<std::size_t>& index : found_indexes) {
       if (!index) throw InvalidInputError("has no column for the field {:?}", names_[indexes.size()]);
-      has_field[indexes.emplace_back(*index)] = true;
+      indexes.push_back(*index);
     }
     for (std::size_t index = 0; index < header.names.size(); ++index) {
-      if (has_field[index]) continue;
-      if (!header.names[index].empty()) {
-        throw InvalidInputError("has column {} ({:?}), for which the schema has no field", index + 1,
-                                replace_invalid_utf8(header.names[index].substr(0, kMaxFieldNameSize)));
-      }
-      indexes.push_back(index);
+      if (header.names[index].empty()) indexes.push_back(index);
     }
     return indexes;
   }

@@ -7,8 +7,8 @@
 
 namespace pipesort::record {
 
-// Returns the mapping in which each field of `schema` that is not an overlay has the column of its name, and there is
-// no other column. Bytes outside the fields are blanks.
+// Returns the mapping in which each field of `schema` that is not an overlay has the column of its name. Other named
+// columns are ignored. Bytes outside the fields are blanks.
 std::shared_ptr<const CsvMapping> create_csv_mapping(const pb::Schema& schema);
 
 // Returns `value`, or if it may have a decimal comma, a copy in `buffer` with a point instead. That needs another

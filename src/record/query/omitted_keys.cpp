@@ -56,7 +56,7 @@ OmittedKeys::OmittedKeys(const pb::Schema& schema, const KeyFieldMessages& key, 
     try {
       add_line(line);
     } catch (const InvalidInputError& error) {
-      refuse_invalid_line(kOmitOption, line, key.size(), error.what());
+      if (!is_blank_line(line)) refuse_invalid_line(kOmitOption, line, key.size(), error.what());
     }
   }
   has_records_ = std::vector<std::atomic<bool>>(entries_.size());

@@ -160,10 +160,9 @@ pb::ParquetSummary BatchReader::summarize_files(const std::stop_token& stop) {
 }
 
 std::uint64_t BatchReader::get_consumed_bytes() const {
-  if (!piece_bytes_ || !records_) return finished_piece_bytes_;
-  return finished_piece_bytes_ +
-         static_cast<const record::RecordSource&>(*records_).get_decompressed_input_bytes().value_or(
-             piece_bytes_->get_consumed_bytes());
+  const auto* records = dynamic_cast<const record::RecordSource*>(records_.get());
+  if (records == nullptr) return finished_piece_bytes_;
+  return finished_piece_bytes_ + records->get_decompressed_input_bytes().value_or(piece_bytes_->get_consumed_bytes());
 }
 
 bool BatchReader::is_in_partial_file() const {
@@ -173,9 +172,9 @@ bool BatchReader::is_in_partial_file() const {
 std::unique_ptr<record::RandomAccessFile> BatchReader::open_parquet_file(const pb::ConvertTask::Piece& piece,
                                                                          const std::stop_token& stop) {
   if (needs_random_access(piece)) return open_piece_file(run_, piece, memory_bytes_);
-  std::string contents(get_piece_file(piece).size(), '\0');
-  read_listed_bytes(*files_, std::as_writable_bytes(std::span(contents)), get_piece_file(piece), stop);
-  return create_memory_file(std::move(contents));
+  const auto contents = std::make_shared<std::vector<std::byte>>(get_piece_file(piece).size());
+  read_listed_bytes(*files_, *contents, get_piece_file(piece), stop);
+  return std::make_unique<record::MemoryFile>(*contents, contents);
 }
 
 void BatchReader::open_piece(const std::stop_token& stop) {

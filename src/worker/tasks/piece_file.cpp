@@ -45,29 +45,11 @@ class PieceFile final : public record::RandomAccessFile {
   std::unique_ptr<record::ByteSource> bytes_;
 };
 
-class MemoryFile final : public record::RandomAccessFile {
- public:
-  explicit MemoryFile(std::string contents) : contents_(std::move(contents)) {}
-
-  std::uint64_t get_size() const override { return contents_.size(); }
-
-  void read_at(std::uint64_t offset, MutableBytes destination, const std::stop_token& /*stop*/) override {
-    contents_.copy(reinterpret_cast<char*>(destination.data()), destination.size(), offset);
-  }
-
- private:
-  const std::string contents_;
-};
-
 }  // namespace
 
 std::unique_ptr<record::RandomAccessFile> open_piece_file(TaskRun& run, const pb::ConvertTask::Piece& piece,
                                                           std::size_t memory_bytes) {
   return std::make_unique<PieceFile>(run, piece, memory_bytes);
-}
-
-std::unique_ptr<record::RandomAccessFile> create_memory_file(std::string contents) {
-  return std::make_unique<MemoryFile>(std::move(contents));
 }
 
 }  // namespace pipesort::worker

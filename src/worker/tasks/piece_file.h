@@ -9,7 +9,4 @@ namespace pipesort::worker {
 std::unique_ptr<record::RandomAccessFile> open_piece_file(TaskRun& run, const pb::ConvertTask::Piece& piece,
                                                           std::size_t memory_bytes);
 
-// Returns a file in memory with these contents.
-std::unique_ptr<record::RandomAccessFile> create_memory_file(std::string contents);
-
 }  // namespace pipesort::worker

@@ -81,6 +81,13 @@ def test_keys_without_records_are_counted(sort_file, tmp_path):
     assert "line 1: a value of size=12 does not fit key 0:10; the line has quotation marks" in error
 
 
+def test_line_of_blanks_among_numeric_keys_is_ignored(cluster):
+    cluster.put_bytes("input", b"\1\2\3", "--record-size", 1)
+    cluster.run("sort", "input", "sorted", "--key", "0:1:uint-be")
+    for option, expected_records in [("--keys-from", b"\1\3"), ("--omit-keys-from", b"\2")]:
+        assert cluster.run("get", "sorted", "-", option, "-", stdin_bytes=b"1\n  \n3\n").stdout == expected_records
+
+
 @pytest.mark.parametrize("record_size, record_count", [(100, 500_000), (300_000, 100)])
 @pytest.mark.parametrize("is_stream", [False, True])
 def test_filtered_input_may_exceed_the_memory(tmp_path, record_size, record_count, is_stream):

@@ -103,12 +103,17 @@ TEST(CsvSourceTest, NamesTheLineAndColumnOfASyntaxError) {
   EXPECT_THAT(read_rows(std::string(20'000, ',')), testing::HasSubstr("exceeds max_column_count"));
 }
 
+TEST(CsvSourceTest, IgnoresColumnsWithoutAField) {
+  EXPECT_EQ(read_csv(get_pair_schema(), "remarks,b,first-name,remarks\nx,1,a,y\n"),
+            read_csv(get_pair_schema(), "b,first-name\n1,a\n"));
+}
+
 TEST(CsvSourceTest, RefusesAHeaderThatDoesNotFit) {
   for (const auto& [text, error] : std::vector<std::pair<std::string, std::string>>{
            {"", "the file is empty"},
            {"4111,1\n", "has none of the names"},
            {"b\n", "has no column for the field \"first-name\""},
-           {"b,first-name,c\n", "has column 3 (\"c\"), for which"},
+
            {"b,first-name,B\n", "several columns"},
            {"b,,first-name\n1,x,y\n", "line 2, column 2 has a value, but no name"},
            {compress_text(pb::gzip, "b,first-name\n"), "data in gzip format"}}) {
