@@ -971,7 +971,7 @@ components:
         trailer_bytes: {type: integer, format: int64, minimum: 0}
         workers: {type: array, items: {type: string}, description: "Default: all workers."}
         record_format: {type: string, enum: [auto_detect, binary, lines]}
-        format: {type: string, enum: [by_extension, records, csv, parquet], description: "Files in CSV, gzip or zstd need `parity`."}
+        format: {type: string, enum: [by_extension, records, csv, parquet], description: "Files in CSV, Parquet, gzip or zstd need `parity`."}
         compress: {type: boolean, description: "Stores the copies compressed. Needs parity."}
         allow_empty: {type: boolean, description: "Accepts empty files under expected_file_count, and under replace."}
     VerifyRequest:

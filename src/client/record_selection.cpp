@@ -18,19 +18,21 @@ constexpr std::size_t kSearchThreadCount = 64;
 // Further records are read again when they are written.
 constexpr std::size_t kMaxHeldBytes = 256 * kMiB;
 
+// Removes the blank lines that are no key, so that each line has a range.
 std::vector<KeyRange> resolve_ranges(const pb::DatasetHeader& header, const DownloadOptions& options,
-                                     const std::vector<KeyLine>& lines) {
+                                     std::vector<KeyLine>& lines) {
   if (!options.key_lines) return {KeyRange(header, options.query)};
   if (options.query != KeyQuery{.is_hex = options.query.is_hex}) {
     throw InvalidInputError("--keys-from excludes --equals, --prefix, --from, --to, --from-key and --to-key");
   }
   std::vector<KeyRange> ranges;
-  for (const KeyLine& line : lines) {
+  for (KeyLine& line : std::exchange(lines, {})) {
     try {
       ranges.emplace_back(header, KeyQuery{.equal_values = record::split_key_values(line.text, header.key_size()),
                                            .is_hex = options.query.is_hex});
+      lines.push_back(std::move(line));
     } catch (const InvalidInputError& error) {
-      record::refuse_invalid_line(kKeysOption, line, header.key_size(), error.what());
+      if (!record::is_blank_line(line)) record::refuse_invalid_line(kKeysOption, line, header.key_size(), error.what());
     }
   }
   return ranges;
@@ -116,7 +118,7 @@ std::vector<std::vector<FoundRecords>> select_records(const pb::DatasetHeader& h
     throw InvalidInputError("partition={} does not exist: dataset {} has partition_count={}", *options.partition_index,
                             options.name, partition_counts.front());
   }
-  const std::vector<KeyLine> lines =
+  std::vector<KeyLine> lines =
       options.key_lines ? record::split_key_lines(kKeysOption, *options.key_lines) : std::vector<KeyLine>();
   const std::vector<KeyRange> ranges = resolve_ranges(header, options, lines);
   const std::vector<record::KeyField> fields = record::convert_key_fields(header.key());

@@ -25,6 +25,28 @@ pb::ImportRequest make_conversion_request() {
   return request;
 }
 
+TEST(ConversionLayoutTest, ParquetFileIsCutIntoConsecutiveRowGroupsWithExactCounts) {
+  std::mt19937_64 random(1);
+  for (int iteration = 0; iteration < 200; ++iteration) {
+    ImportSource source = make_encoded_source(0, 0, {pb::parquet});
+    const std::uint64_t max_row_count = 1 + random() % (3 * kConversionBatchRecordCount);
+    for (int index = 0; index < 40; ++index)
+      source.record_count += source.row_group_row_counts.emplace_back(random() % 4 == 0 ? 0 : random() % max_row_count);
+    source.holders.front().mutable_imported()->set_size(kGiB);
+    std::uint64_t index = 0;
+    for (const ConversionBatch& batch :
+         cut_conversion_batches({source}, make_conversion_request(), kConversionBatchRecordCount)) {
+      ASSERT_EQ(batch.pieces.front().begin, index);
+      std::uint64_t row_count = 0;
+      for (; index < std::min<std::uint64_t>(batch.pieces.front().end, 40); ++index)
+        row_count += source.row_group_row_counts[index];
+      EXPECT_EQ(batch.record_count, row_count);
+      EXPECT_LE(row_count, 3 * kConversionBatchRecordCount / 2 + max_row_count);
+    }
+    EXPECT_EQ(index, 40);
+  }
+}
+
 struct ConversionLoads {
   double spread_fraction = 0;
   // Of the busiest disk, over the mean.
