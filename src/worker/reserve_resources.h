@@ -15,6 +15,13 @@ class ReserveResources {
   ReserveResources(net::Transport& transport, std::size_t budget_bytes)
       : arena_(std::make_shared<MemoryArena>(budget_bytes)), peers_(transport), parity_peers_(transport) {}
 
+  // For a worker that has no reserve: waits until it can take the budget from its main arena instead. Throws
+  // CancelledError.
+  void withhold_budget(const std::shared_ptr<MemoryArena>& main_arena, const std::stop_token& stop) {
+    const MutexLock lock(mutex_);
+    if (!withheld_) withheld_ = main_arena->withhold(arena_->get_capacity(), stop);
+  }
+
   // Replaces the worker's resources in `context`. The object must outlive its users.
   void apply_to(WorkerContext& context) {
     context.reserve_bytes = arena_->get_capacity();
@@ -25,6 +32,8 @@ class ReserveResources {
   }
 
  private:
+  Mutex mutex_;
+  Buffer withheld_ GUARDED_BY(mutex_);
   const std::shared_ptr<MemoryArena> arena_;
   PeerMemory peer_memory_{arena_};
   storage::PeerClient peers_;

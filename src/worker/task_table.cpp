@@ -100,6 +100,8 @@ struct TaskTable::Entry {
   std::optional<HeapAllowance> heap;
   // Null unless the job runs in the reserve. The control thread uses it until the release.
   std::shared_ptr<ReserveResources> reserve;
+  // The main arena, if the worker has no reserve for that job.
+  std::shared_ptr<MemoryArena> lending_arena;
   // The task has only been announced, and its heap memory is available.
   std::atomic<bool> needs_spec = false;
   // Null if its constructor threw. The control thread uses it until the release; then `thread` destroys it.
@@ -169,6 +171,8 @@ std::unique_ptr<TaskTable::Entry> TaskTable::create_entry(const pb::TaskSpec& sp
   if (!entry->reserve && pool == pb::MemoryBudget::reserve) {
     entry->reserve = std::make_shared<ReserveResources>(*context.storage.transport, spec.budget().reserve_bytes());
   }
+  if (entry->reserve && plan::get_reserve_bytes(context.hardware.memory_bytes()) == 0)
+    entry->lending_arena = context.storage.arena;
   return entry;
 }
 
@@ -233,6 +237,7 @@ void TaskTable::run_task(Entry& entry, const std::stop_token& release) {
   pthread_setname_np(pthread_self(), "task");
   const ScopedWorkClass scope(entry.work_class);
   try {
+    if (entry.lending_arena) entry.reserve->withhold_budget(entry.lending_arena, stop);
     entry.task->run(stop);
     set_outcome(entry, nullptr);
   } catch (const std::exception&) {

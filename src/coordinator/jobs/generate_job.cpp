@@ -218,6 +218,7 @@ class GenerateJob final : public Job {
     *manifest_.mutable_header()->mutable_tally() = dataset_tally.to_message();
     manifest_.mutable_header()->set_has_checksum(true);
     header_ = manifest_.header();
+    pre_commit_.require_space_for_parity();
     if (request_.parity()) pre_commit_.enable_eviction(isolated_workers_, isolated_workers_);
     pre_commit_.start(std::move(manifest_), [this](PreCommitResult result) {
       if (result.lost_file_ids.empty()) return context_.publish(std::move(result.manifest));

@@ -220,6 +220,7 @@ void Ingest::commit() {
   if (std::ranges::all_of(sources_, [](const ImportSource& source) { return source.holders.size() > 1; })) {
     pre_commit_.enable_eviction(isolated_workers_, isolated_workers_);
   }
+  pre_commit_.require_space_for_parity();
   pre_commit_.start(std::move(manifest), [this](PreCommitResult result) {
     if (result.lost_file_ids.empty()) {
       result.manifest.mutable_source_files()->Swap(&source_files_);

@@ -1,8 +1,10 @@
 #include "coordinator/leader/input_repair_trigger.h"
 
 #include <algorithm>
-#include <numeric>
+#include "coordinator/health/racks.h"
+#include "coordinator/health/slow_parts.h"
 
+#include "coordinator/leader/memory_demand.h"
 #include "coordinator/tasks/needed_workers.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "plan/node_model.h"
@@ -12,16 +14,21 @@
 namespace pipesort::coordinator {
 namespace {
 
-constexpr std::string_view kInputRepairIdPrefix = "input-repair-";
+// Returns the rate at which all workers together can read units and send them to others.
+double estimate_repair_rate(const std::vector<const WorkerInfo*>& workers, const pb::DatasetHeader& header) {
+  double rate = 0;
+  for (const WorkerInfo* worker : workers) {
+    if (!worker->hardware.disks().empty()) rate += plan::get_nominal_rate(worker->hardware);
+  }
+  if (rate == 0 || get_rack_policy(header) == plan::RackPolicy::kLocal) return rate;
+  return std::min(rate, find_uplink_limit(workers) * static_cast<double>(workers.size()));
+}
 
 // Returns the time until the lost files are back. The replicas of a partition may all go to one worker, and all
 // workers share the reads of a rebuild.
 double predict_restoration_seconds(const pb::Manifest& manifest, const WorkerMap& workers) {
-  std::vector<double> rates;
-  for (const WorkerInfo* worker : list_writable_workers(workers)) {
-    if (!worker->hardware.disks().empty()) rates.push_back(plan::get_nominal_rate(worker->hardware));
-  }
-  const double total_rate = std::reduce(rates.begin(), rates.end());
+  const std::vector<const WorkerInfo*> writable_workers = list_writable_workers(workers);
+  const double total_rate = estimate_repair_rate(writable_workers, manifest.header());
   if (total_rate == 0) return 0;
   double lost_bytes = 0;
   for (const pb::Partition& partition : manifest.partitions()) {
@@ -32,7 +39,7 @@ double predict_restoration_seconds(const pb::Manifest& manifest, const WorkerMap
     }
   }
   const auto& groups = manifest.parity_groups();
-  const int factor = groups.empty() ? static_cast<int>(rates.size()) : groups.begin()->columns_size() + 1;
+  const int factor = groups.empty() ? static_cast<int>(writable_workers.size()) : groups.begin()->columns_size() + 1;
   return lost_bytes * factor / total_rate;
 }
 
@@ -44,11 +51,15 @@ bool outlasts_restoration(const JobRunner& sort, const std::vector<DatasetPin>& 
   return sort.get_status().remaining_seconds() > seconds;
 }
 
-}  // namespace
-
-bool is_input_repair(const JobRunner& job) {
-  return job.get_descriptor().restores_protection && job.get_job_id().starts_with(kInputRepairIdPrefix);
+// Returns whether the workers that are down are exactly those of one rack.
+bool is_only_one_rack_down(const WorkerMap& workers) {
+  const auto lost = std::ranges::find_if(workers, [](const auto& entry) { return !entry.second.is_live; });
+  return lost != workers.end() && !lost->second.rack.empty() && std::ranges::all_of(workers, [&](const auto& entry) {
+           return entry.second.is_live == (entry.second.rack != lost->second.rack);
+         });
 }
+
+}  // namespace
 
 void InputRepairTrigger::handle_tick() {
   if (cluster_.membership.is_awaiting_workers()) return;
@@ -77,7 +88,7 @@ JobRunner* InputRepairTrigger::find_repair(const std::vector<DatasetPin>& inputs
     const auto is_named = [&](const DatasetPin& input) {
       return std::ranges::count(names, input->get_header().name()) > 0;
     };
-    if (!job->is_finished() && is_input_repair(*job) && std::ranges::any_of(inputs, is_named)) return job.get();
+    if (!job->is_finished() && job->is_input_repair() && std::ranges::any_of(inputs, is_named)) return job.get();
   }
   return nullptr;
 }
@@ -95,6 +106,25 @@ void InputRepairTrigger::check_loan(JobRunner& sort) {
   queue_.schedule_jobs();
 }
 
+bool InputRepairTrigger::is_without_tolerance(const DatasetPin& input) const {
+  return input->get_condition(cluster_.membership).tolerance == 0;
+}
+
+std::vector<DatasetPin> InputRepairTrigger::select_due_inputs(const JobRunner& sort,
+                                                              std::vector<DatasetPin> inputs) const {
+  const WorkerMap& workers = cluster_.membership.get_workers();
+  if (find_common_reserve_bytes(workers) > 0) return inputs;
+  const auto needs_loan = [&](const DatasetPin& input) {
+    return !is_repairable_without_reserve(input->get_header(), workers);
+  };
+  const bool is_loan_urgent = std::ranges::any_of(
+      inputs, [&](const DatasetPin& input) { return needs_loan(input) && is_without_tolerance(input); });
+  // A lost rack is one fault, so it predicts a further one no more than a lost worker does.
+  if (!is_loan_urgent || is_only_one_rack_down(workers) || !outlasts_restoration(sort, inputs))
+    std::erase_if(inputs, needs_loan);
+  return inputs;
+}
+
 void InputRepairTrigger::check_sort(JobRunner& sort) {
   if (sort.is_lending_budget()) return check_loan(sort);
   sort.set_borrower("");
@@ -103,13 +133,11 @@ void InputRepairTrigger::check_sort(JobRunner& sort) {
     live_worker_counts_.erase(sort.get_job_id());
     return;
   }
-  const bool is_urgent = std::ranges::any_of(
-      inputs, [this](const DatasetPin& input) { return input->get_condition(cluster_.membership).tolerance == 0; });
+  const bool is_urgent = std::ranges::any_of(inputs, std::bind_front(&InputRepairTrigger::is_without_tolerance, this));
   const std::size_t reserve_bytes = find_common_reserve_bytes(cluster_.membership.get_workers());
   JobRunner* repair = find_repair(inputs);
   // The forecast of a truncated round is only a lower bound, so the decision is not repeated.
-  if (repair == nullptr && (reserve_bytes > 0 || (is_urgent && outlasts_restoration(sort, inputs))))
-    repair = submit_repair(sort, inputs);
+  if (repair == nullptr) repair = submit_repair(sort, select_due_inputs(sort, inputs));
   if (repair == nullptr || !is_urgent || !repair->is_waiting_for_budget()) return;
   interrupt_other_repair(inputs, repair->get_request().priority());
   if (!repair->get_reserve_demand(reserve_bytes)) sort.set_borrower(repair->get_job_id());
@@ -118,7 +146,7 @@ void InputRepairTrigger::check_sort(JobRunner& sort) {
 JobRunner* InputRepairTrigger::submit_repair(const JobRunner& sort, const std::vector<DatasetPin>& inputs) {
   const std::size_t live_count = list_live_workers(cluster_.membership.get_workers()).size();
   const auto previous = live_worker_counts_.find(sort.get_job_id());
-  if ((previous != live_worker_counts_.end() && previous->second == live_count) ||
+  if (inputs.empty() || (previous != live_worker_counts_.end() && previous->second == live_count) ||
       queue_.get_jobs().size() >= JobQueue::kMaxJobCount ||
       sort.get_status().remaining_seconds() <= cluster_.term.options.repair_delay_seconds)
     return nullptr;

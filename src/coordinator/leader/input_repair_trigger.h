@@ -8,13 +8,11 @@
 
 namespace pipesort::coordinator {
 
-// Returns whether an InputRepairTrigger has submitted `job`.
-bool is_input_repair(const JobRunner& job);
-
 // Submits a repair without the repair delay, and at the sort's priority, when the input of a long sort loses a worker
-// or a disk. That repair runs beside the sort in the memory reserve. Where it cannot, it would stop the sort for as
-// long as it takes, so it is submitted only once the input would not survive a further loss, and the sort has more left
-// to do than the repair. The sort then lends it the main pool before its next round.
+// or a disk. That repair runs beside the sort in the memory reserve, or in plan::kReplicaRepairBytes. The repair of
+// parity needs more than those. Without a reserve it would stop the sort for as long as it takes, so it is submitted
+// only once the input would not survive a further loss, and the sort has more left to do than the repair. The sort then
+// lends it the main pool before its next round.
 class InputRepairTrigger {
  public:
   InputRepairTrigger(const ClusterState& cluster, JobQueue& queue) : cluster_(cluster), queue_(queue) {}
@@ -26,6 +24,9 @@ class InputRepairTrigger {
   std::vector<DatasetPin> list_degraded_inputs(const JobRunner& sort) const;
   // Returns null if no input repair is unfinished for one of `inputs`.
   JobRunner* find_repair(const std::vector<DatasetPin>& inputs) const;
+  // Returns those of the degraded `inputs` whose repair should start now.
+  std::vector<DatasetPin> select_due_inputs(const JobRunner& sort, std::vector<DatasetPin> inputs) const;
+  bool is_without_tolerance(const DatasetPin& input) const;
   void check_sort(JobRunner& sort);
   // Ends the loan of a sort that no longer has to wait.
   void check_loan(JobRunner& sort);

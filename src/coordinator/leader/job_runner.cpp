@@ -169,7 +169,8 @@ bool JobRunner::is_waiting_for_budget() const {
 }
 
 std::optional<std::size_t> JobRunner::get_reserve_demand(std::size_t reserve_bytes) const {
-  if (reserve_bytes == 0 || record_.needs_main_pool() || descriptor_.needs_all_memory) return std::nullopt;
+  if ((reserve_bytes == 0 && !is_input_repair()) || record_.needs_main_pool() || descriptor_.needs_all_memory)
+    return std::nullopt;
   if (reserve_demand_ && reserve_demand_->reserve_bytes == reserve_bytes) return reserve_demand_->budget_bytes;
   if (!has_all_inputs(record_)) return std::nullopt;
   ReserveDemand& demand = reserve_demand_.emplace(ReserveDemand{reserve_bytes, std::nullopt});

@@ -17,6 +17,8 @@
 
 namespace pipesort::coordinator {
 
+inline constexpr std::string_view kInputRepairIdPrefix = "input-repair-";
+
 // Takes one job from the queue to its committed terminal state, and gives it its context.
 class JobRunner final : public ResumableJobContext, public ImportJobContext, public RepairJobContext {
  public:
@@ -53,6 +55,10 @@ class JobRunner final : public ResumableJobContext, public ImportJobContext, pub
   // Starts or continues a job that is waiting for a budget. It gives the budget back if start() leaves it queued.
   // A job that starts must also fit beside `claimed_space`, which jobs ahead of it are waiting for.
   void grant_budget(const pb::MemoryBudget& budget, bool may_wait_for_space, const SpaceLedger& claimed_space);
+  // Whether an InputRepairTrigger has submitted the job.
+  bool is_input_repair() const {
+    return descriptor_.restores_protection && get_job_id().starts_with(kInputRepairIdPrefix);
+  }
   // The job `borrower_id` gets the main pool at this job's next try_lend_budget(). An empty ID ends the loan.
   void set_borrower(const std::string& borrower_id);
   bool is_lending_budget_to(const JobRunner& job) const { return is_lending_ && borrower_id_ == job.get_job_id(); }

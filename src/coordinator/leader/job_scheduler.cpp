@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <utility>
 
+#include "plan/memory_reserve.h"
 #include "util/numeric.h"
 
 namespace pipesort::coordinator {
@@ -47,7 +48,9 @@ QueueWait get_wait_after(const pb::JobStatus& status) {
 }  // namespace
 
 JobScheduler::JobScheduler(std::vector<JobRunner*> jobs, std::size_t reserve_bytes)
-    : jobs_(std::move(jobs)), reserve_bytes_(reserve_bytes) {
+    : jobs_(std::move(jobs)),
+      reserve_bytes_(reserve_bytes),
+      grantable_bytes_(std::max(reserve_bytes, plan::kReplicaRepairBytes)) {
   sort_by_rank();
 }
 
@@ -121,9 +124,9 @@ std::size_t JobScheduler::get_free_reserve_bytes() const {
   std::size_t granted_bytes = 0;
   for (const JobRunner* job : jobs_) {
     if (job->has_budget())
-      granted_bytes += job->get_descriptor().needs_all_memory ? reserve_bytes_ : job->get_budget().reserve_bytes();
+      granted_bytes += job->get_descriptor().needs_all_memory ? grantable_bytes_ : job->get_budget().reserve_bytes();
   }
-  return subtract_saturating(reserve_bytes_, granted_bytes);
+  return subtract_saturating(grantable_bytes_, granted_bytes);
 }
 
 JobRunner* JobScheduler::find_main_holder() const {
@@ -143,7 +146,7 @@ std::optional<pb::MemoryBudget> JobScheduler::find_free_budget(const JobRunner& 
   const bool fits_in_reserve = demand_bytes && !is_reserve_blocked_ && *demand_bytes <= get_free_reserve_bytes();
   const bool may_take_main = !is_main_blocked_ && find_main_holder() == nullptr &&
                              !(demand_bytes && is_large_job_waiting()) &&
-                             !(job.get_descriptor().needs_all_memory && get_free_reserve_bytes() < reserve_bytes_);
+                             !(job.get_descriptor().needs_all_memory && get_free_reserve_bytes() < grantable_bytes_);
   if (!fits_in_reserve && !may_take_main) return std::nullopt;
   pb::MemoryBudget budget;
   // A repair is faster with more memory.

@@ -62,6 +62,8 @@ class JobScheduler {
   // They keep their turn against the jobs that are later in the order.
   std::vector<const JobRunner*> excluded_jobs_;
   const std::size_t reserve_bytes_;
+  // The reserve, or without one the budget of an input repair.
+  const std::size_t grantable_bytes_;
   // A job that is earlier in the order waits for this pool.
   bool is_main_blocked_ = false;
   bool is_reserve_blocked_ = false;

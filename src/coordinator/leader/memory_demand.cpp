@@ -37,13 +37,21 @@ JobSize sum_input_sizes(const JobContext& context, const std::vector<std::string
   return size;
 }
 
-// The smallest parity accumulator, a unit that each disk sends, and the smallest readers.
-std::size_t get_min_task_bytes(const JobSize& size, const WorkerMap& workers) {
+std::size_t find_max_disk_count(const WorkerMap& workers) {
   std::size_t disk_count = 0;
   for (const auto& [name, worker] : workers) disk_count = std::max(disk_count, worker.disks.size());
+  return disk_count;
+}
+
+std::size_t get_min_reader_bytes_per_disk(std::size_t record_size) {
+  return kRecordBuffersPerDisk * round_up(record_size, storage::kChecksumBlockSize);
+}
+
+// The smallest parity accumulator, a unit that each disk sends, and the smallest readers.
+std::size_t get_min_task_bytes(const JobSize& size, const WorkerMap& workers) {
+  const std::size_t disk_count = find_max_disk_count(workers);
   const std::size_t disk_bytes =
-      std::max(storage::get_read_capacity(size.parity_unit_bytes),
-               kRecordBuffersPerDisk * round_up(size.record_size, storage::kChecksumBlockSize));
+      std::max(storage::get_read_capacity(size.parity_unit_bytes), get_min_reader_bytes_per_disk(size.record_size));
   return std::max(plan::kMinBudgetBytes,
                   storage::get_accumulator_memory_bytes(size.parity_unit_bytes, storage::kMinAccumulatorRowCount) +
                       disk_count * disk_bytes);
@@ -80,7 +88,21 @@ std::optional<std::size_t> choose_budget_of_generate(const BudgetQuery& query) {
   return choose_budget_by_size(query, {request.record_count() * record_size, record_size});
 }
 
+bool is_repairable_without_reserve(const pb::DatasetHeader& header, const WorkerMap& workers) {
+  return header.parity_count() == 0 &&
+         find_max_disk_count(workers) * get_min_reader_bytes_per_disk(header.record_size()) <=
+             plan::kReplicaRepairBytes;
+}
+
 std::optional<std::size_t> choose_budget_of_repair(const BudgetQuery& query) {
+  if (query.reserve_bytes == 0) {
+    const auto& names = query.status.request().repair().datasets();
+    const bool fits = std::ranges::all_of(query.datasets.list_named(), [&](const DatasetPin& dataset) {
+      return std::ranges::count(names, dataset->get_header().name()) == 0 ||
+             is_repairable_without_reserve(dataset->get_header(), query.context.get_workers());
+    });
+    return fits ? std::optional(plan::kReplicaRepairBytes) : std::nullopt;
+  }
   JobSize size;
   for (const DatasetPin& dataset : query.datasets.list_named()) size.add_dataset(dataset->get_header());
   const std::size_t min_bytes = get_min_task_bytes(size, query.context.get_workers());

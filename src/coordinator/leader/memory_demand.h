@@ -11,11 +11,14 @@ namespace pipesort::coordinator {
 // Returns whether the task allocates buffers, and so must wait until its job has a budget.
 bool needs_budget(const pb::TaskSpec& spec);
 
+// Returns whether plan::kReplicaRepairBytes suffice for the repair of a dataset.
+bool is_repairable_without_reserve(const pb::DatasetHeader& header, const WorkerMap& workers);
+
 struct BudgetQuery {
   const JobContext& context;
   const pb::JobStatus& status;
   const DatasetRegistry& datasets;
-  // The reserve of each worker. It is positive.
+  // The reserve of each worker. It is zero only for the repair of a running sort's input.
   std::size_t reserve_bytes = 0;
 };
 

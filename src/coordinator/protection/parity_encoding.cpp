@@ -195,8 +195,9 @@ void ParityEncoding::start_attempt() {
   }
   const std::vector<ParityNode> nodes =
       choose_nodes(pending, make_placement(workers, avoided_workers_, full_disks), workers, header);
+  const SpaceRequirement space = plan_space(nodes, header, pending.byte_count, other_space_);
   try {
-    context_.reserve_space(plan_space(nodes, header, pending.byte_count, other_space_));
+    context_.reserve_space(space);
   } catch (const InsufficientSpaceError& error) {
     result_.is_out_of_space = true;
     return finish(error.what());
@@ -204,6 +205,9 @@ void ParityEncoding::start_attempt() {
 
   pb::ParityPlan plan = make_encoding_plan(nodes, header, pending);
   plan.set_encoding_id(context_.generate_id());
+  // The reservation assumes full rows. One slow sender can double the parity.
+  plan.set_needs_full_rows(context_.get_space_ledger().get_space_factor(
+                               context_.get_job_id(), plan_space(nodes, header, pending.byte_count, space)) < 1);
   byte_count_ = pending.byte_count;
   sent_byte_count_ = 0;
   context_.set_phase("encode");

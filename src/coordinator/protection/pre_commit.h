@@ -48,6 +48,9 @@ class PreCommit {
   // its failed disk as it writes in a few seconds.
   void allow_scattered_partitions() { may_scatter_partitions_ = true; }
 
+  // For a job whose source remains, so that it can be repeated: it fails if the disks have no room for all parity.
+  void require_space_for_parity() { requires_space_for_parity_ = true; }
+
   // `manifest` is the job's output, with record_size and replica_count set. `on_done` may destroy this object or call
   // start() again, and is called from inside start() if no task is needed. Repeated failures are thrown as an Error.
   void start(pb::Manifest manifest, Callback on_done);
@@ -112,6 +115,7 @@ class PreCommit {
   int tolerance_ = 0;
   bool lacks_rack_protection_ = false;
   bool has_repeated_encoding_ = false;
+  bool requires_space_for_parity_ = false;
   int failed_rebuild_count_ = 0;
   // Consecutive attempts whose copies failed only because of unavailable sources or lost targets.
   int partitioned_attempt_count_ = 0;

@@ -23,6 +23,8 @@ namespace {
 // Rows of a merge that disks limit stay open for longer than this, so such a merge never waits. It evens out senders
 // that CPU scheduling makes bursty.
 constexpr Seconds kMaxRowWait{0.5};
+// For ParityPlan.needs_full_rows. A sender that is slower than one unit in this time gets rows of its own.
+constexpr Seconds kMaxFullRowWait{5};
 constexpr Seconds kRetryInterval = kMaxRowWait / 10;
 // Groups that alternate do so after this many rows.
 constexpr std::size_t kRowsPerTurn = 4;
@@ -192,7 +194,8 @@ class ParityAccumulator::Encoder {
       : unit_bytes_(plan.unit_record_count() * plan.record_size()),
         alternates_groups_(needs_alternation(plan)),
         layouts_(create_layouts(context, plan, member_index)),
-        window_(list_column_counts(layouts_), count_open_rows(row_count), kMaxRowWait),
+        window_(list_column_counts(layouts_), count_open_rows(row_count),
+                plan.needs_full_rows() ? kMaxFullRowWait : kMaxRowWait),
         positions_(count_open_rows(row_count), std::ranges::max(list_column_counts(layouts_))),
         row_pool_(create_pool(context, kMaxParityCount * row_count, stop)),
         receive_pool_(create_pool(context, count_receive_buffers(row_count), stop)) {

@@ -272,12 +272,13 @@ def click_timeline_row(browser, row_fraction):
 
 def test_timeline_shows_each_worker_of_a_sort_and_its_lost_round(browser, start_cluster):
     cluster = start_cluster(nodes=4, disks=1, disk_bandwidth="1GB/s", failure_timeout="3s")
-    # With two replicas, the second round would wait for the repair of its input.
-    cluster.run("generate", "input", "--records", 1_000_000, "--replicas", 3, "--job-id", "generate")
+    cluster.run("generate", "input", "--records", 1_000_000, "--replicas", 2, "--job-id", "generate")
     cluster.throttle_workers("300kB/s")
     cluster.run("sort", "input", "output", "--job-id", "sort", "--detach")
     open_page(browser, cluster)
     wait_for_text(browser, "phases", "1 scan")
+    # Otherwise the page would turn to the repair of the input, which can outlast the sort.
+    browser.find_element(By.LINK_TEXT, "sort").click()
     cluster.kill("worker", 1)
     wait_for_text(browser, "laggards", "1 scan worker-1 fault")
     wait_for_text(browser, "phases", "2 sample")

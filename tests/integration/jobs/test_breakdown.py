@@ -27,9 +27,9 @@ def format_breakdown(cluster):
     return cluster.run("status", "sort", "--breakdown").stdout.decode()
 
 
-def start_slow_sort(cluster, replica_count, input_replica_count=None):
+def start_slow_sort(cluster, replica_count):
     """Returns once the sort scans. It then needs minutes, unless the caller raises the disks' rates."""
-    cluster.run("generate", "input", "--records", 1_000_000, "--replicas", input_replica_count or replica_count)
+    cluster.run("generate", "input", "--records", 1_000_000, "--replicas", replica_count)
     cluster.throttle_workers("300kB/s")
     cluster.run("sort", "input", "output", "--replicas", replica_count, "--job-id", "sort", "--detach")
     cluster.wait_for_status("sort", lambda status: "shares" in find_phase(status, "scan"), "it scans")
@@ -112,8 +112,7 @@ def test_senders_behind_slow_links_wait_for_grants(start_cluster):
 @pytest.mark.slow
 def test_loss_discards_a_round_and_a_failover_keeps_that_record(start_cluster):
     cluster = start_cluster(nodes=3, disks=1, coordinators=2, disk_bandwidth="1GB/s", failure_timeout="3s")
-    # With two replicas of the input, the second round would wait for its repair.
-    start_slow_sort(cluster, replica_count=2, input_replica_count=3)
+    start_slow_sort(cluster, replica_count=2)
     cluster.kill("worker", 1)
     before = cluster.wait_for_status("sort", lambda status: find_phase(status, "scan", 1), "the second round scans")
     cluster.kill("coordinator", wait_for_leader(cluster))

@@ -117,7 +117,10 @@ class FakeJobContext final : public ImportJobContext, public RepairJobContext {
   std::uint64_t get_scrub_id() const override { return 0; }
   std::uint64_t get_output_dataset_id() const override { return 1; }
   const SpaceLedger& get_space_ledger() const override { return ledger_; }
-  void reserve_space(const SpaceRequirement& requirement) override { reservation = requirement; }
+  void reserve_space(const SpaceRequirement& requirement) override {
+    if (refuses_reservations) throw InsufficientSpaceError("not enough disk space");
+    reservation = requirement;
+  }
   TaskId start_task(const std::string& worker, pb::TaskSpec spec, CommonSpecPointer common_spec,
                     TaskCallback callback) override {
     tasks_[++last_id_] = {worker, (common_spec ? common_spec->build_spec(spec) : spec).dataset(), std::move(callback)};
@@ -153,6 +156,7 @@ class FakeJobContext final : public ImportJobContext, public RepairJobContext {
   pb::Manifest input;
   ManifestPointer replaced_dataset;
   bool has_succeeded = false;
+  bool refuses_reservations = false;
   SpaceRequirement reservation;
   std::map<std::string, int> event_counts;
   std::map<pb::DatasetTaskSpec::KindCase, int> executed_task_counts;

@@ -271,6 +271,17 @@ TEST_F(ParityPreCommitTest, DoesNotReplaceADatasetThatHasMoreProtection) {
   EXPECT_THAT([&] { run_pre_commit(); }, throws_error(ErrorCode::kFailed, "tolerated_loss_count=1"));
 }
 
+TEST_F(ParityPreCommitTest, RepeatableJobFailsWithoutSpaceForItsSecondParity) {
+  manifest_.mutable_parity_groups(0)->mutable_files(1)->clear_replicas();
+  context_.refuses_reservations = true;
+  run_pre_commit();
+  EXPECT_EQ(context_.event_counts["parity_reduced"], 1);
+  PreCommit pre_commit(context_);
+  pre_commit.require_space_for_parity();
+  pre_commit.start(manifest_, [](const PreCommitResult& /*result*/) { ADD_FAILURE() << "the output was accepted"; });
+  EXPECT_THAT([&] { context_.run_all_tasks(); }, throws_error(ErrorCode::kRefused, "not enough disk space"));
+}
+
 TEST_F(ParityTasksTest, WorkersShareTheLostSectionsOfAScan) {
   create_dataset(kMemberCount);
   workers_.at("w3").is_live = false;
