@@ -4,7 +4,8 @@
 A night has racks whose uplinks carry a third of their links, disk rates spread over +-15%, one disk 3 times slower,
 one that turns 10 times slower in the merge, one link at a tenth, and one machine that is down since the import. The
 input is `heavy-keys`, loaded by `import --parity`, and has been repaired since that machine went down. The sort has
-default settings unless --exchange is given, and its output is verified.
+default settings unless --exchange is given, and its output is verified. With --compress the input is `transactions`
+instead, from `generate --parity --compress`.
 
 With --mtu, each worker has a network namespace, and the kernel limits the links, so that packets are queued and lost.
 A version without racks gets neither uplinks nor the slow link, and generates its input with parity.
@@ -48,6 +49,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--destroy", action="store_true", help="another machine is destroyed in the merge")
     parser.add_argument("--without", action="append", default=[], metavar="NAME", help="omit a kind of fault")
     parser.add_argument("--fault", type=parse_fault, action="append", default=[], help="add one, as in faults.py")
+    parser.add_argument("--compress", action="store_true", help="sort compressed card transactions")
     parser.add_argument("--exchange", help="option of the sort")
     parser.add_argument("--mtu", type=int, help="let the kernel limit links and uplinks (network_rig.py); needs root")
     parser.add_argument("--queue-ms", type=float, default=20, help="with --mtu, the longest wait in a link's queue")
@@ -111,13 +113,14 @@ def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Nam
         set_rates(cluster, replace(unthrottled, disk_rate=LOAD_RATE_FACTOR * profile.disk_rate), rack_count)
         # Otherwise the disks whose estimates rise last count as slow, and the import moves their files.
         cluster.run("calibrate")
-        if supports_racks:
+        if supports_racks and not arguments.compress:
             write_inputs(plan_inputs(cluster, profile.input_bytes, seed))
             cluster.run("import", "input", "--parity", "--glob", GLOB)
             write_inputs(plan_inputs(cluster, 0, seed))
         else:
             shape = ["--records", int(profile.input_bytes * arguments.nodes) // RECORD_SIZE, "--parity"]
-            cluster.run("generate", "input", *shape, "--distribution", arguments.distribution, "--seed", seed)
+            distribution = ["transactions", "--compress"] if arguments.compress else [arguments.distribution]
+            cluster.run("generate", "input", *shape, "--distribution", *distribution, "--seed", seed)
         injector = FaultInjector(cluster, profile, arguments.nodes, seed)
         inject_early_faults(injector, kills)
         cluster.run("repair")

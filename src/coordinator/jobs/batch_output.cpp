@@ -284,6 +284,7 @@ void BatchOutput::commit() {
   header_ = manifest.header();
   // Any worker can write a segment again, so one that cannot protect its files is left out.
   if (can_any_worker_write()) pre_commit_.enable_eviction(isolated_workers_, isolated_workers_);
+  pre_commit_.require_space_for_parity();
   pre_commit_.start(std::move(manifest), [this](PreCommitResult result) {
     if (result.lost_file_ids.empty()) {
       complete_manifest(result.manifest);

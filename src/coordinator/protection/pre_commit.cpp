@@ -355,7 +355,8 @@ std::string PreCommit::check_protection() {
   } else if (can_improve_parity() && !std::exchange(has_repeated_encoding_, true)) {
     // Workers may have returned since the encoding.
     failure = "the output has less parity than the live workers allow";
-  } else {
+  } else if (!is_encoding_out_of_space_ || !requires_space_for_parity_ ||
+             tolerance_ >= get_reachable_tolerance(header, workers)) {
     return {};
   }
   if (is_encoding_out_of_space_) throw InsufficientSpaceError("{}", encoding_failure_);

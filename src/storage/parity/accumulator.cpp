@@ -199,6 +199,7 @@ class ParityAccumulator::Encoder {
         positions_(count_open_rows(row_count), std::ranges::max(list_column_counts(layouts_))),
         row_pool_(create_pool(context, kMaxParityCount * row_count, stop)),
         receive_pool_(create_pool(context, count_receive_buffers(row_count), stop)) {
+    if (plan.needs_full_rows()) window_.ignore_row_age();
     thread_.spawn("parity", [this](const std::stop_token& thread_stop) { run(thread_stop); });
   }
 

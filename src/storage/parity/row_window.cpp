@@ -35,7 +35,8 @@ bool RowWindow::is_worth_waiting_for(const Row& row, Clock::time_point now) cons
   for (std::size_t index = 0; index < row.has_unit.size(); ++index) {
     const Clock::time_point unit_time =
         unit_times_[row.layout_index][index].value_or(start_time_.value_or(row.open_time));
-    if (!row.has_unit[index] && now - std::min(row.open_time, unit_time) < max_wait_) return true;
+    const Clock::time_point wait_start = ignores_row_age_ ? unit_time : std::min(row.open_time, unit_time);
+    if (!row.has_unit[index] && now - wait_start < max_wait_) return true;
   }
   return false;
 }

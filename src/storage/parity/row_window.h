@@ -24,6 +24,9 @@ class RowWindow {
   // `column_counts` has an entry for each layout.
   RowWindow(const std::vector<std::size_t>& column_counts, std::size_t max_open_row_count, Seconds max_wait);
 
+  // Lets a row of any age wait for a column that keeps sending, so that all senders go at the pace of the slowest.
+  void ignore_row_age() { ignores_row_age_ = true; }
+
   // Returns the row for a unit, or nothing if the unit has to wait. The row is new only if `can_open_row` is true.
   std::optional<RowId> assign_unit(std::size_t layout_index, std::size_t column_index, bool can_open_row,
                                    Clock::time_point now);
@@ -44,6 +47,7 @@ class RowWindow {
 
   const std::size_t max_open_row_count_;
   const Seconds max_wait_;
+  bool ignores_row_age_ = false;
   // When each column of each layout has last offered a unit. One that never has counts from the first unit of any.
   std::vector<std::vector<std::optional<Clock::time_point>>> unit_times_;
   std::optional<Clock::time_point> start_time_;

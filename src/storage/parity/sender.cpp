@@ -87,7 +87,7 @@ ParitySender::Rotation& ParitySender::find_or_add_rotation(const Source& source)
   return rotation;
 }
 
-ParitySender::Accumulator* ParitySender::choose_accumulator(Rotation& rotation) {
+ParitySender::Accumulator* ParitySender::choose_accumulator(Rotation& rotation) const {
   std::erase_if(rotation.accumulators,
                 [](const Accumulator* accumulator) { return accumulator->failure.stop_requested(); });
   if (rotation.accumulators.empty()) return nullptr;
@@ -96,9 +96,9 @@ ParitySender::Accumulator* ParitySender::choose_accumulator(Rotation& rotation) 
   for (std::size_t count = 0;; ++count) {
     Accumulator* accumulator = rotation.accumulators[rotation.next_index++ % rotation.accumulators.size()];
     std::int64_t& quota = rotation.quotas.at(accumulator);
-    if (accumulator->pending_count >= min_count + kMaxExcessUnitCount ||
-        (quota <= 0 && count < rotation.accumulators.size()))
-      continue;
+    // Full rows need equally many units from each sender, however long their accumulator waits.
+    const bool is_behind = !plan_.needs_full_rows() && accumulator->pending_count >= min_count + kMaxExcessUnitCount;
+    if (is_behind || (quota <= 0 && count < rotation.accumulators.size())) continue;
     --quota;
     return accumulator;
   }

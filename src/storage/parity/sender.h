@@ -75,7 +75,7 @@ class ParitySender {
   };
 
   Rotation& find_or_add_rotation(const Source& source) REQUIRES(mutex_);
-  static Accumulator* choose_accumulator(Rotation& rotation);
+  Accumulator* choose_accumulator(Rotation& rotation) const;
 
   void send_unit(Rotation& rotation, const std::string& request, const std::shared_ptr<const Buffer>& unit);
   void start_unit();

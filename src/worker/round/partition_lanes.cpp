@@ -6,6 +6,17 @@
 #include "util/concurrency/blocked_time.h"
 
 namespace pipesort::worker {
+namespace {
+
+// Returns the rate by which the compressor judges whether the network is the limit. A full uplink gives some senders
+// far less than their share, and their plain pages would slow all others. So records that are known to compress count
+// with their plain size there.
+double get_compression_threshold_rate(const Round& round) {
+  const double rate = round.get_network_bytes_per_second();
+  return rate == round.spec.uplink_share_bytes_per_second() ? rate / round.shape.compression_ratio : rate;
+}
+
+}  // namespace
 
 void PartitionLane::flush_filter() {
   if (filter)
@@ -16,7 +27,7 @@ PartitionLanes::PartitionLanes(const Round& round, exchange::Exchange& exchange,
     : round_(round),
       exchange_(exchange),
       page_pool_(exchange.create_send_pool(round.settings.send_page_count, stop)),
-      compressor_(round.get_page_format(), round.get_network_bytes_per_second()),
+      compressor_(round.get_page_format(), get_compression_threshold_rate(round)),
       lanes_(round.settings.partition_thread_count) {}
 
 std::span<PartitionLane> PartitionLanes::open(const std::stop_token& stop) {

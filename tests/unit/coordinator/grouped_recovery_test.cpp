@@ -92,6 +92,17 @@ TEST_F(GroupedRecoveryTest, SortThatEndsSoonerThanTheRepairDoesNotWaitForIt) {
   EXPECT_EQ(get_counter(expect_success(), "input_repair_wait"), 0);
 }
 
+TEST_F(GroupedRecoveryTest, LostRackDoesNotStopTheSortForARepair) {
+  for (const auto& worker : cluster_.world.workers) {
+    worker->rack = fmt::format("rack{}", worker->index / 2);
+    cluster_.restart_worker(worker->index);
+  }
+  cluster_.run_for(1);
+  start_merge();
+  lose_workers({0, 1});
+  EXPECT_EQ(get_counter(expect_success(), "input_repair_wait"), 0);
+}
+
 TEST_F(GroupedRecoveryTest, BucketsOutlastTheRepairOfTheInput) {
   start_merge();
   lose_workers({0, 1});

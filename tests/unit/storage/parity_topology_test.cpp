@@ -161,6 +161,15 @@ TEST_F(RowWindowTest, FullWindowWaitsNoLongerThanMaxWaitForAnActiveColumn) {
   EXPECT_THAT(window.take_closed_rows(), testing::ElementsAre(0));
 }
 
+TEST_F(RowWindowTest, OldRowCanWaitForAColumnThatKeepsSending) {
+  window.ignore_row_age();
+  for (const std::size_t column_index : {0, 0, 1, 1}) assign(column_index, 0);
+  EXPECT_EQ(assign(2, 900), 0);
+  EXPECT_EQ(assign(0, 900), 2);
+  EXPECT_EQ(assign(0, 1899), std::nullopt);
+  EXPECT_EQ(assign(0, 1900), 3);
+}
+
 TEST_F(RowWindowTest, SilentColumnsDelayOnlyOnce) {
   assign(0, 0);
   assign(0, 0);
