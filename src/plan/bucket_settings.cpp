@@ -5,7 +5,7 @@
 
 #include "plan/groups/merge_schedule.h"
 #include "record/sort_key.h"
-#include "sort/buckets/bucket_store.h"
+
 #include "sort/runs/run_settings.h"
 #include "util/concurrency/memory_arena.h"
 #include "util/numeric.h"
@@ -161,6 +161,15 @@ std::uint32_t choose_bucket_step_count(std::span<const pb::NodeHardware> nodes, 
     step_count = shapes.merge.largest_range_factor > 0 ? step_count * 7 / 8 : step_count / 2;
   choose_holder_settings(hardware, shapes, step_count);
   return step_count;
+}
+
+sort::BucketStoreSettings get_store_settings(const pb::HolderSpec& spec) {
+  return {.step_count = spec.step_count(),
+          .page_bytes = spec.page_bytes(),
+          .page_count = spec.page_count(),
+          .segment_page_count = spec.segment_page_count(),
+          .queued_page_count = spec.queued_page_count(),
+          .lane_count = spec.lane_count()};
 }
 
 pb::HolderSpec choose_holder_settings(const pb::NodeHardware& hardware, const GroupRoundShapes& shapes,

@@ -7,6 +7,7 @@
 #include "plan/pipeline_settings.h"
 #include "proto/common.pb.h"
 #include "proto/merge_groups.pb.h"
+#include "sort/buckets/bucket_store.h"
 
 // How a member of a merge group divides its memory between its bucket store and its rounds.
 namespace pipesort::plan {
@@ -33,6 +34,8 @@ std::uint32_t choose_bucket_step_count(std::span<const pb::NodeHardware> nodes, 
 // Sets all fields but the key. Throws RefusedError if the memory is too small.
 pb::HolderSpec choose_holder_settings(const pb::NodeHardware& hardware, const GroupRoundShapes& shapes,
                                       std::uint32_t step_count);
+
+sort::BucketStoreSettings get_store_settings(const pb::HolderSpec& spec);
 
 // Returns RoundShape::bucket_store_bytes.
 inline std::size_t get_bucket_store_bytes(const pb::HolderSpec& spec) {

@@ -208,7 +208,7 @@ SortPlan plan_groups(std::span<const pb::NodeHardware> nodes, SortShape shape, c
   std::function<WorkTime(const pb::Prediction&)> predict_loss;
   if (scenario.node_loss_progress)
     predict_loss = [&](const pb::Prediction&) { return predict_group_recovery(groups, shape, scenario); };
-  shape.bucket_fraction = 1;
+  shape.bucket_fraction = estimate_spilled_fraction(receivers.nodes, shape);
   pb::Prediction prediction = make_prediction(nodes, shape, round, predict_loss);
   prediction.set_exchange_route(pb::ExchangeRoute::grouped);
   return {.prediction = prediction, .costs = groups.costs, .output_factor = shape.get_output_disk_factor()};

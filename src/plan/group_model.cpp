@@ -1,17 +1,23 @@
 #include "plan/group_model.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "plan/bucket_settings.h"
+#include "plan/groups/disk_shares.h"
 #include "plan/groups/group_layout.h"
 #include "record/sort_key.h"
+#include "util/error.h"
 
 namespace pipesort::plan {
 namespace {
 
-constexpr double kRoundChangeSeconds = 0.5;
-constexpr double kRoundChangeSecondsPerNode = 0.005;
+constexpr double kRoundStartSeconds = 0.5;
+constexpr double kRoundStartSecondsPerNode = 0.005;
+// Measured on 50 and on 400 workers; see journal/recovery-on-400-machines.md.
+constexpr double kRoundEndSecondsPerNode = 0.025;
+constexpr double kMaxRoundEndSeconds = 10;
 // Disks seek between buckets and the other files, and wait at the start and the end of a round.
 constexpr double kGroupDiskTimeFactor = 1.04;
 
@@ -20,6 +26,8 @@ struct HolderMemory {
   // For the records that wait for their segments, which are never compressed.
   double open_bytes = 0;
   double total_bytes = 0;
+  // The records that the holder with the least memory never spills.
+  double min_resident_bytes = HUGE_VAL;
 };
 
 HolderMemory estimate_holder_memory(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
@@ -35,6 +43,9 @@ HolderMemory estimate_holder_memory(std::span<const pb::NodeHardware> nodes, con
     const double page_bytes = static_cast<double>(holder.page_bytes()) / static_cast<double>(nodes.size());
     memory.open_bytes += static_cast<double>(step_count * holder.segment_page_count()) / 2 * page_bytes;
     memory.total_bytes += static_cast<double>(holder.page_count()) * page_bytes;
+    const std::size_t resident_bytes = get_store_settings(holder).get_max_resident_page_count() *
+                                       round_down(holder.page_bytes(), shape.record_size + record::kOrdinalSize);
+    memory.min_resident_bytes = std::min(memory.min_resident_bytes, static_cast<double>(resident_bytes));
   }
   return memory;
 }
@@ -77,7 +88,7 @@ GroupPrediction predict_groups(std::span<const pb::NodeHardware> nodes, std::spa
         Work{.exchange = 1, .output = 1}, kGroupDiskTimeFactor);
     if (largest.seconds > sort.merge.seconds) sort.merge = {largest.seconds, largest.bottleneck, sort.merge.disk_bytes};
   }
-  sort.merge.seconds += predict_round_change_seconds(nodes.size());
+  sort.merge.seconds += predict_round_start_seconds(nodes.size());
   return sort;
 }
 
@@ -89,14 +100,34 @@ WorkTime predict_group_recovery(const GroupPrediction& sort, const SortShape& sh
   // The lost pieces are distributed again, and the survivors rebuild the lost node's part of what is left to scan.
   const double scan_seconds = sort.distribution.seconds - distributed_seconds + distributed_seconds / survivor_count;
   const double rebuild_factor = shape.get_reads_per_moved_byte() / 2 / static_cast<double>(sort.node_count);
-  return {.seconds = scenario.failure_timeout_seconds + 2 * predict_round_change_seconds(sort.node_count) +
-                     distributed_seconds / survivor_count + rebuild_factor * scan_seconds +
-                     sort.merge.seconds / survivor_count,
+  return {.seconds = scenario.failure_timeout_seconds + predict_round_change_seconds(sort.node_count) +
+                     predict_round_start_seconds(sort.node_count) + distributed_seconds / survivor_count +
+                     rebuild_factor * scan_seconds + sort.merge.seconds / survivor_count,
           .bottleneck = sort.distribution.bottleneck};
 }
 
+// The sizes of the groups hardly change the memory of a store, so racks are ignored.
+double estimate_spilled_fraction(std::span<const pb::NodeHardware> nodes, const SortShape& shape) {
+  if (shape.record_count == 0) return 1;
+  const double held_bytes = kMaxShareFactor * static_cast<double>(shape.record_count) *
+                            static_cast<double>(shape.record_size + record::kOrdinalSize) / std::ssize(nodes);
+  try {
+    const HolderMemory memory = estimate_holder_memory(
+        nodes, shape, count_group_members(assign_merge_groups(std::vector<std::string>(nodes.size()))));
+    return std::max(0.0, 1 - memory.min_resident_bytes / held_bytes);
+  } catch (const RefusedError&) {
+    // The plan of the sort reports that.
+    return 1;
+  }
+}
+
+double predict_round_start_seconds(std::size_t node_count) {
+  return kRoundStartSeconds + kRoundStartSecondsPerNode * static_cast<double>(node_count);
+}
+
 double predict_round_change_seconds(std::size_t node_count) {
-  return kRoundChangeSeconds + kRoundChangeSecondsPerNode * static_cast<double>(node_count);
+  return std::min(kMaxRoundEndSeconds, kRoundEndSecondsPerNode * static_cast<double>(node_count)) +
+         predict_round_start_seconds(node_count);
 }
 
 }  // namespace pipesort::plan

@@ -29,7 +29,14 @@ GroupPrediction predict_groups(std::span<const pb::NodeHardware> nodes, std::spa
 // Returns the time that the loss of a node at scenario.node_loss_progress adds.
 WorkTime predict_group_recovery(const GroupPrediction& sort, const SortShape& shape, const SortScenario& scenario);
 
+// Returns an upper bound for the part of a holder's records that needs disk space, which is SortShape::bucket_fraction
+// before the distribution.
+double estimate_spilled_fraction(std::span<const pb::NodeHardware> nodes, const SortShape& shape);
+
 // Returns the time from the end of one round of `node_count` members until the next has filled its pipeline.
+double predict_round_start_seconds(std::size_t node_count);
+
+// Returns what it costs to end a busy round early: its members also drain their pipelines and sync.
 double predict_round_change_seconds(std::size_t node_count);
 
 }  // namespace pipesort::plan

@@ -26,7 +26,8 @@ bool is_removal_faster(const SortShape& shape, const SlowMemberRound& round) {
   const double next_round_seconds =
       has_groups
           ? rest_seconds + (round.scan_seconds * round.scanned_fraction + round.merge_seconds) / round.group_size +
-                2 * predict_round_change_seconds(static_cast<std::size_t>(round.member_count))
+                predict_round_change_seconds(static_cast<std::size_t>(round.member_count)) +
+                predict_round_start_seconds(static_cast<std::size_t>(round.member_count))
           : round.scan_seconds + merge_seconds;
 
   // What the slow part needs for the rest of this round, and as a mere sender in the next.

@@ -45,7 +45,7 @@ struct SortShape {
   double deadline_seconds = 0;
   // Faults come so often that direct rounds make no progress.
   bool has_stalled = false;
-  // With merge groups, the part of the records that still needs space in buckets.
+  // With merge groups, the part of the records that still needs disk space in buckets.
   double bucket_fraction = 0;
   // A recovery round scans all records, but sorts only this part of them.
   double sorted_fraction = 1;

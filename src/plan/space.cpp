@@ -21,11 +21,12 @@ constexpr std::uint64_t kFixedOverheadBytes = 8 * kMiB;
 // Small jobs are not worth an exact split: any node may receive this much.
 constexpr double kMinRangeBytes = 8 * kMiB;
 
-// A record occupies a run or, after the merge, the local output. Peers add their replicas or parity. Buckets stay until
-// the commit.
+// A record occupies a run or, after the merge, the local output. Peers add their replicas or parity. Buckets replace
+// the runs, and stay until the commit. A holder's share is planned, and has no sampling error of its own.
 double get_disk_bytes_per_record(const SortShape& shape) {
-  const double bucket_bytes = shape.bucket_fraction * static_cast<double>(shape.record_size + record::kOrdinalSize);
-  return (shape.record_size * shape.get_output_disk_factor() + record::kOrdinalSize + bucket_bytes) *
+  const double bucket_bytes =
+      kPlannedShareLimit * shape.bucket_fraction * static_cast<double>(shape.record_size + record::kOrdinalSize);
+  return (shape.record_size * shape.get_output_disk_factor() + std::max<double>(record::kOrdinalSize, bucket_bytes)) *
          kFormatOverheadFactor;
 }
 
@@ -43,6 +44,8 @@ double get_recovery_bytes_per_record(const SortShape& shape, std::uint32_t node_
   double earlier_parity_factor = shape.output_parity_fraction;
   for (std::uint32_t loss_count = 1; loss_count <= std::min(shape.covered_loss_count, node_count - 1); ++loss_count) {
     const std::uint32_t remaining_count = node_count - loss_count;
+    // After a loss of more, such as a rack, a sort that has no room for new buckets continues directly.
+    if (loss_count > storage::kMaxParityCount) remaining.bucket_fraction = 0;
     const double range_factor = get_range_factor(shape, node_count, remaining_count);
     remaining.output_replica_count = std::min(shape.output_replica_count, remaining_count);
     if (shape.has_output_parity) {

@@ -7,6 +7,9 @@
 
 namespace pipesort::plan {
 
+// The planned shares of merge groups take at most this part of SpaceReservation::max_output_record_count.
+inline constexpr double kPlannedShareLimit = 0.9;
+
 // Disk space that one node needs for a sort, on all its disks together.
 struct SpaceReservation {
   // Covers runs, output replicas, an uneven split, a share of one lost node's range, and the whole recovery from

@@ -44,8 +44,8 @@ JobQueue::JobQueue(ClusterState& cluster, catalog::CatalogEntries& entries) : cl
     last_writer = find_job(key);
   }
   for (const auto& [key, job] : jobs_) {
-    const auto entry = entries.find(make_catalog_key(kSortPrefix, key));
-    if (entry != entries.end()) job->resume(parse_catalog_entry<pb::SortProgress>(*entry));
+    if (std::optional<pb::SortProgress> progress = StoredSortProgress::parse(entries, key))
+      job->resume(*std::move(progress));
   }
 }
 

@@ -11,7 +11,7 @@
 
 namespace pipesort::coordinator {
 
-// Keys and key prefixes. proto/catalog.proto describes the values.
+// Keys and key prefixes. proto/catalog.proto and stored_sort_progress.h describe the values.
 inline constexpr const char* kCatalogHeaderKey = "header";
 inline constexpr const char* kExportJobsKey = "exports";
 inline constexpr std::string_view kExportPrefix = "export/";
@@ -19,6 +19,7 @@ inline constexpr std::string_view kWorkerPrefix = "worker/";
 inline constexpr std::string_view kJobPrefix = "job/";
 inline constexpr std::string_view kJobDetailPrefix = "job_detail/";
 inline constexpr std::string_view kSortPrefix = "sort/";
+inline constexpr std::string_view kSortOutputPrefix = "sort_output/";
 inline constexpr std::string_view kDatasetPrefix = "dataset/";
 inline constexpr std::string_view kRetiredPrefix = "retired/";
 inline constexpr std::string_view kRemovalPrefix = "removal/";

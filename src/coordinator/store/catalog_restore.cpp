@@ -38,6 +38,7 @@ void drop_outdated_deletions(catalog::CatalogEntries& entries, std::int64_t min_
 
 void fail_unfinished_jobs(catalog::CatalogEntries& entries) {
   take_catalog_entries<pb::SortProgress>(entries, kSortPrefix);
+  take_catalog_entries<pb::SortProgress>(entries, kSortOutputPrefix);
   for (auto& entry : entries) {
     if (!entry.first.starts_with(kJobPrefix)) continue;
     auto record = parse_catalog_entry<pb::JobRecord>(entry);

@@ -15,7 +15,7 @@ constexpr double kMinWeightedRoundSeconds = 10;
 constexpr double kShortRoundRateTolerance = 4;
 // Rates that differ by less count as equal, however exact their measurements are.
 constexpr double kMinRateTolerance = 1.02;
-constexpr double kMaxShareFactor = 1.3;
+
 constexpr int kTimeBisectionCount = 50;
 
 }  // namespace

@@ -9,6 +9,9 @@
 // Divides the writes of a round among the members of a merge group, so that their disks finish together.
 namespace pipesort::plan {
 
+// The most that a member gets, relative to its part of the disks' rate.
+inline constexpr double kMaxShareFactor = 1.3;
+
 struct MemberDisks {
   // What each disk has to read anyway. No rate is zero.
   std::vector<DiskLoad> disks;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 
 #include "util/median.h"
@@ -12,9 +13,12 @@ namespace {
 // A member keeps its parts unless they exceed its share by this factor, and by more than this many of them.
 constexpr double kMaxKeptShareFactor = 1.03;
 constexpr double kMaxExcessPartCount = 1.5;
-// A member keeps the stored steps of its own parts if it has at most this many steps more or fewer than the others.
-// Its memory evens out the difference.
+// A member gets its parts in consecutive steps if it has at most this many more or fewer than the others. A round has
+// at most this many steps more than those members need.
 constexpr std::ptrdiff_t kMaxStepDrift = 3;
+// The time that a further cohort adds, as a part of the round, and that a further step adds, as a part of one step.
+constexpr double kCohortTimeFraction = 0.015;
+constexpr double kDriftTimeFraction = 0.5;
 constexpr int kLevelBisectionCount = 50;
 
 using MemberParts = std::vector<BucketPart*>;
@@ -72,15 +76,40 @@ std::vector<double> find_deficits(std::span<const MemberParts> members, std::spa
   return deficits;
 }
 
-// Gives consecutive parts to the member with the largest deficit, so that the output gets few partitions.
-void assign_free_parts(const MemberParts& free_parts, std::span<const double> shares, std::span<MemberParts> members) {
-  std::vector<double> deficits = find_deficits(members, shares, sum_part_records(free_parts));
+// Returns consecutive parts for each member, so that the output gets few partitions. The largest deficit goes first.
+std::vector<MemberParts> divide_by_deficits(const MemberParts& free_parts, std::vector<double> deficits) {
+  std::vector<MemberParts> added_parts(deficits.size());
   std::optional<std::size_t> index;
   for (BucketPart* part : free_parts) {
     if (!index || (!part->is_joined && deficits[*index] < part->record_count / 2))
       index = std::ranges::max_element(deficits) - deficits.begin();
     deficits[*index] -= part->record_count;
-    members[*index].push_back(part);
+    added_parts[*index].push_back(part);
+  }
+  return added_parts;
+}
+
+// The members get their amounts in the order of their own keys. Neighbors then both merge them before their own parts,
+// or both after those, and can stay in one cohort.
+void assign_free_parts(const MemberParts& free_parts, std::span<const double> shares, std::span<MemberParts> members) {
+  const std::vector<MemberParts> added_parts =
+      divide_by_deficits(free_parts, find_deficits(members, shares, sum_part_records(free_parts)));
+  std::vector<std::size_t> indexes(members.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::stable_sort(
+      indexes, {}, [&](std::size_t index) { return members[index].empty() ? nullptr : members[index].front(); });
+  const bool has_joined_parts = std::ranges::any_of(free_parts, &BucketPart::is_joined);
+  auto next = free_parts.begin();
+  for (double deficit = 0; const std::size_t index : indexes) {
+    if (has_joined_parts) {
+      std::ranges::copy(added_parts[index], std::back_inserter(members[index]));
+    } else if (!added_parts[index].empty()) {
+      deficit += sum_part_records(added_parts[index]);
+      for (; next != free_parts.end() && deficit >= (*next)->record_count / 2; ++next) {
+        deficit -= (*next)->record_count;
+        members[index].push_back(*next);
+      }
+    }
   }
 }
 
@@ -110,45 +139,79 @@ void spread_over_steps(const MemberParts& parts, std::uint32_t step_count) {
   }
 }
 
-std::uint32_t choose_steps(std::span<const MemberParts> members) {
-  std::vector<StoredSequence> sequences;
-  std::vector<std::ptrdiff_t> first_steps;
-  std::vector<std::ptrdiff_t> end_steps;
-  for (const MemberParts& parts : members) {
-    sequences.push_back(find_stored_sequence(parts));
-    if (parts.empty()) continue;
-    first_steps.push_back(sequences.back().first_step);
-    end_steps.push_back(sequences.back().first_step + std::ssize(parts));
-  }
-  const std::ptrdiff_t typical_first_step = find_median(first_steps);
-  const std::ptrdiff_t typical_end_step = std::max(typical_first_step + 1, find_median(end_steps));
-  const auto is_aligned = [&](std::size_t index) {
-    const std::ptrdiff_t first_step = sequences[index].first_step;
-    return !members[index].empty() && std::abs(first_step - typical_first_step) <= kMaxStepDrift &&
-           std::abs(first_step + std::ssize(members[index]) - typical_end_step) <= kMaxStepDrift;
-  };
-  std::ptrdiff_t first_step = typical_first_step;
-  std::ptrdiff_t end_step = typical_end_step;
-  std::size_t aligned_count = 0;
-  for (std::size_t index = 0; index < members.size(); ++index) {
-    if (!is_aligned(index)) continue;
-    ++aligned_count;
-    first_step = std::min(first_step, sequences[index].first_step);
-    end_step = std::max(end_step, sequences[index].first_step + std::ssize(members[index]));
-  }
-  const bool keeps_stored_steps =
-      2 * aligned_count >= first_steps.size() && end_step - first_step <= kMaxBucketStepCount + 2 * kMaxStepDrift;
-  const auto part_count = static_cast<std::ptrdiff_t>(std::ranges::max(members, {}, &MemberParts::size).size());
-  const auto step_count = static_cast<std::uint32_t>(
-      keeps_stored_steps ? end_step - first_step : std::clamp<std::ptrdiff_t>(part_count, 1, kMaxBucketStepCount));
-  for (std::size_t index = 0; index < members.size(); ++index) {
-    if (!keeps_stored_steps || !is_aligned(index)) {
-      spread_over_steps(members[index], step_count);
-      continue;
+// A member that gets one part in each of consecutive steps.
+struct SteadyMember {
+  const MemberParts* parts = nullptr;
+  // As in StoredSequence.
+  std::ptrdiff_t stored_first_step = 0;
+  // In the round.
+  std::ptrdiff_t first_step = 0;
+};
+
+// A segment has the buckets of one stored step in the order of their keys. So neighbors in that order whose steps have
+// the same offset from the stored ones, a cohort, share one read of it. Sets the first steps of `members`, which are in
+// that order, for the fewest cohorts that end within `step_count`, and returns their number.
+std::size_t form_cohorts(std::span<SteadyMember> members, std::ptrdiff_t step_count) {
+  std::size_t cohort_count = 0;
+  for (auto first = members.begin(), end = first; first != members.end(); first = end, ++cohort_count) {
+    std::ptrdiff_t min_offset = PTRDIFF_MIN;
+    std::ptrdiff_t max_offset = PTRDIFF_MAX;
+    for (; end != members.end(); ++end) {
+      const std::ptrdiff_t low = std::max(min_offset, -end->stored_first_step);
+      const std::ptrdiff_t high = std::min(max_offset, step_count - std::ssize(*end->parts) - end->stored_first_step);
+      if (low > high) break;
+      min_offset = low;
+      max_offset = high;
     }
-    for (std::ptrdiff_t step = sequences[index].first_step - first_step; BucketPart * part : members[index])
-      part->step = step++;
+    for (SteadyMember& member : std::span(first, end)) member.first_step = member.stored_first_step + min_offset;
   }
+  return cohort_count;
+}
+
+// Returns the number of steps with which the drift of the members and the reads of their cohorts cost the least.
+std::ptrdiff_t choose_step_count(std::span<SteadyMember> members) {
+  std::ptrdiff_t min_count = 1;
+  for (const SteadyMember& member : members) min_count = std::max(min_count, std::ssize(*member.parts));
+  const auto get_cost = [&](std::ptrdiff_t count) {
+    return kCohortTimeFraction * static_cast<double>(min_count * form_cohorts(members, count)) +
+           kDriftTimeFraction * static_cast<double>(count);
+  };
+  std::ptrdiff_t best_count = min_count;
+  for (std::ptrdiff_t count = min_count + 1; count <= min_count + kMaxStepDrift; ++count) {
+    if (get_cost(count) < get_cost(best_count)) best_count = count;
+  }
+  return best_count;
+}
+
+std::uint32_t choose_steps(std::span<const MemberParts> members) {
+  std::vector<std::ptrdiff_t> part_counts;
+  for (const MemberParts& parts : members) {
+    if (!parts.empty()) part_counts.push_back(std::ssize(parts));
+  }
+  const std::ptrdiff_t typical_count = find_median(std::move(part_counts));
+  // By the first part of their stored sequence.
+  std::map<const BucketPart*, SteadyMember> members_by_key;
+  std::vector<const MemberParts*> other_members;
+  for (const MemberParts& parts : members) {
+    if (parts.empty() || std::abs(std::ssize(parts) - typical_count) > kMaxStepDrift ||
+        parts.size() > kMaxBucketStepCount + kMaxStepDrift) {
+      other_members.push_back(&parts);
+    } else {
+      const StoredSequence sequence = find_stored_sequence(parts);
+      members_by_key[parts[sequence.first_index]] = {&parts, sequence.first_step};
+    }
+  }
+  std::vector<SteadyMember> steady_members;
+  steady_members.reserve(members_by_key.size());
+  for (const auto& [part, member] : members_by_key) steady_members.push_back(member);
+  const std::ptrdiff_t step_count = steady_members.empty()
+                                        ? std::clamp<std::ptrdiff_t>(typical_count, 1, kMaxBucketStepCount)
+                                        : choose_step_count(steady_members);
+  form_cohorts(steady_members, step_count);
+  for (const SteadyMember& member : steady_members) {
+    for (std::ptrdiff_t step = member.first_step; BucketPart * part : *member.parts) part->step = step++;
+  }
+  for (const MemberParts* parts : other_members) spread_over_steps(*parts, step_count);
   return step_count;
 }
 

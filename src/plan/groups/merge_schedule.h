@@ -17,6 +17,7 @@ inline constexpr std::uint32_t kMaxBucketStepCount = 240;
 struct BucketPart {
   // schedule_merge() sets its member_index to an index in the group.
   pb::KeyRange range;
+  // A positive whole number.
   double record_count = 0;
   // In which the holders have stored it.
   std::uint32_t stored_step = 0;

@@ -14,10 +14,18 @@ struct MemberShare {
   double bytes_per_second = 0;
 };
 
-// Returns relative shares for schedule_merge(). A member that gives away buckets leaves the steps in which the holders
-// have stored the rest, which splits each of their reads and delays the group by `seconds_per_move`. So only the
-// members whose excess is worth that get their balanced share, and those that lack more than the largest excess that
-// remains. The other shares are proportional to the planned ones.
-std::vector<double> keep_planned_shares(std::span<const MemberShare> members, double seconds_per_move);
+struct MoveCosts {
+  // A member that gives away buckets leaves the steps in which the holders have stored the rest. That splits each of
+  // their reads, and delays the group by this time.
+  double seconds_per_move = 0;
+  // An excess of up to this time delays nothing, because the disks are not the limit.
+  double spare_seconds = 0;
+  // A member can take this much more or less of a lost range than the others, and still keep its steps.
+  double free_bytes = 0;
+};
+
+// Returns relative shares for schedule_merge(). Only the members whose excess is worth a move get their balanced share,
+// and those without a planned one. The other shares are about proportional to the planned ones.
+std::vector<double> keep_planned_shares(std::span<const MemberShare> members, const MoveCosts& costs);
 
 }  // namespace pipesort::plan

@@ -1,6 +1,7 @@
 #include "sort/buckets/bucket_store.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "util/concurrency/blocked_time.h"
 #include "util/concurrency/wait.h"
@@ -35,7 +36,8 @@ BucketStore::BucketStore(const record::SortKeyFormat& format, io::DiskSet& disks
       scratch_files_(disks),
       files_(disks.get_disk_count()),
       resident_segments_(settings.step_count),
-      spill_balance_(settings.step_count, disks.get_disk_count()) {
+      spill_balance_(settings.step_count, disks.get_disk_count()),
+      spilled_bytes_(disks.get_disk_count()) {
   if (settings.page_bytes % kIoAlignment != 0 || get_records_per_page() == 0 || settings.segment_page_count == 0 ||
       settings.lane_count == 0 || settings.page_count < settings.get_min_page_count() ||
       settings.segment_page_count * settings.page_bytes > UINT32_MAX) {
@@ -88,23 +90,22 @@ void BucketStore::fail(std::exception_ptr error) {
   changed_.notify_all();
 }
 
-// The other pages let a segment be built while writes are under way.
-std::size_t BucketStore::get_max_resident_page_count() const {
-  return settings_.page_count -
-         std::min(settings_.page_count / 4, 2 * settings_.lane_count * settings_.segment_page_count);
-}
-
 std::size_t BucketStore::count_used_pages() const {
   return pool_ ? subtract_saturating(settings_.page_count - pool_->get_free_count(), writing_page_count_) : 0;
 }
 
 std::uint64_t BucketStore::get_free_bytes() const {
   const MutexLock lock(mutex_);
-  return subtract_saturating(get_max_resident_page_count(), count_used_pages()) * get_records_per_page() *
+  return subtract_saturating(settings_.get_max_resident_page_count(), count_used_pages()) * get_records_per_page() *
          format_.get_tagged_size();
 }
 
 std::uint64_t BucketStore::get_spilled_bytes() const {
+  const std::vector<std::uint64_t> bytes = list_spilled_bytes();
+  return std::reduce(bytes.begin(), bytes.end());
+}
+
+std::vector<std::uint64_t> BucketStore::list_spilled_bytes() const {
   const MutexLock lock(mutex_);
   return spilled_bytes_;
 }
@@ -112,7 +113,7 @@ std::uint64_t BucketStore::get_spilled_bytes() const {
 void BucketStore::expect_bytes(std::uint64_t bytes) {
   const std::size_t page_record_bytes = get_records_per_page() * format_.get_tagged_size();
   const MutexLock lock(mutex_);
-  const std::size_t free_count = subtract_saturating(get_max_resident_page_count(), count_used_pages());
+  const std::size_t free_count = subtract_saturating(settings_.get_max_resident_page_count(), count_used_pages());
   // The last records stay in memory anyway, because they wait for their segments to fill.
   const std::size_t open_count = std::min(free_count, settings_.step_count * settings_.segment_page_count / 2);
   spill_plan_ = {.expected_count = static_cast<double>(subtract_saturating(bytes / page_record_bytes, open_count)),
@@ -171,7 +172,7 @@ bool BucketStore::is_spill_due() const {
   if (resident_page_count_ == 0 || writing_page_count_ >= settings_.queued_page_count) return false;
   const bool lacks_pages =
       waiter_count_ > 0 && pool_->get_free_count() + writing_page_count_ < settings_.segment_page_count;
-  return lacks_pages || spill_plan_.is_spill_due() || count_used_pages() > get_max_resident_page_count();
+  return lacks_pages || spill_plan_.is_spill_due() || count_used_pages() > settings_.get_max_resident_page_count();
 }
 
 void BucketStore::wait_until_spill_is_due(const std::stop_token& stop) {
@@ -239,7 +240,7 @@ void BucketStore::finish_write(Segment& segment, std::size_t page_count, const s
   }
   const MutexLock lock(mutex_);
   writing_page_count_ -= page_count;
-  spilled_bytes_ += segment.get_read_bytes(0, segment.frames_.size());
+  spilled_bytes_[segment.location_.disk_index] += segment.get_read_bytes(0, segment.frames_.size());
   changed_.notify_all();
 }
 

@@ -38,6 +38,10 @@ struct BucketStoreSettings {
 
   // Returns the size of a buffer that can take the read of any one frame.
   std::size_t get_min_read_bytes() const { return std::max(page_bytes, kMaxSegmentFrameBytes) + kIoAlignment; }
+  // Returns the pages that may stay in memory. The others let a segment be built while writes are under way.
+  std::size_t get_max_resident_page_count() const {
+    return page_count - std::min(page_count / 4, 2 * lane_count * segment_page_count);
+  }
   // Returns the pages that can be in use outside of segments, which cannot be spilled.
   std::size_t get_min_page_count() const {
     return step_count * (lane_count + segment_page_count - 1) + 2 * lane_count * segment_page_count;
@@ -115,6 +119,8 @@ class BucketStore : public std::enable_shared_from_this<BucketStore> {
   // Returns the bytes of incompressible tagged records that the store can still take without spilling.
   std::uint64_t get_free_bytes() const;
   std::uint64_t get_spilled_bytes() const;
+  // By disk index.
+  std::vector<std::uint64_t> list_spilled_bytes() const;
 
   // Announces about how many bytes of tagged records will be added. An error costs time only.
   void expect_bytes(std::uint64_t bytes);
@@ -157,7 +163,7 @@ class BucketStore : public std::enable_shared_from_this<BucketStore> {
   };
 
   void declare_writes() REQUIRES(mutex_);
-  std::size_t get_max_resident_page_count() const;
+
   std::size_t count_used_pages() const REQUIRES(mutex_);
   bool is_spill_due() const REQUIRES(mutex_);
   void wait_until_spill_is_due(const std::stop_token& stop);
@@ -185,7 +191,8 @@ class BucketStore : public std::enable_shared_from_this<BucketStore> {
   SpillBalance spill_balance_ GUARDED_BY(mutex_);
   std::size_t resident_page_count_ GUARDED_BY(mutex_) = 0;
   std::size_t writing_page_count_ GUARDED_BY(mutex_) = 0;
-  std::uint64_t spilled_bytes_ GUARDED_BY(mutex_) = 0;
+  // By disk index.
+  std::vector<std::uint64_t> spilled_bytes_ GUARDED_BY(mutex_);
   std::size_t waiter_count_ GUARDED_BY(mutex_) = 0;
   SpillPlan spill_plan_ GUARDED_BY(mutex_);
   io::DeclaredBytes declared_writes_ GUARDED_BY(mutex_);

@@ -2,19 +2,12 @@
 
 #include <algorithm>
 
-#include "io/io_error.h"
 #include "sort/partition/cut_ranges.h"
 #include "util/concurrency/blocked_time.h"
 #include "util/concurrency/thread_group.h"
+#include "util/logging.h"
 
 namespace pipesort::worker {
-namespace {
-
-// The loss of a holder costs its group about as much as this many scans of the slices that it depends on.
-constexpr std::uint64_t kScansPerLostHolder = 3;
-
-}  // namespace
-
 BucketSender::BucketSender(Round& round, exchange::Exchange& exchange, const std::stop_token& stop)
     : round_(round),
       store_(round.holder->get_store()),
@@ -25,8 +18,7 @@ BucketSender::BucketSender(Round& round, exchange::Exchange& exchange, const std
                stop),
       lanes_(round, exchange, stop),
       declared_reads_(round.context.disks->get_disk_count()),
-      slow_disk_detector_(kScansPerLostHolder * round.get_bytes_per_member() / round.peer_indexes.size(),
-                          /*member_count=*/SIZE_MAX) {
+      disk_check_(round) {
   const MutexLock lock(callback_target_->mutex);
   callback_target_->sender = this;
 }
@@ -39,21 +31,15 @@ BucketSender::~BucketSender() {
 std::vector<BucketSender::PlannedRead> BucketSender::list_reads(const sort::KeyRangeMessages& ranges) const {
   std::vector<PlannedRead> reads;
   for (const std::shared_ptr<const sort::BucketContents>& contents : round_.held_contents) {
-    for (sort::SegmentRead& frames : sort::list_segment_reads(store_, *round_.holder->find_layout(), *contents, ranges,
-                                                              storage::get_read_capacity(round_.settings.chunk_bytes),
-                                                              round_.settings.seek_bytes)) {
+    for (sort::SegmentRead& frames : list_bucket_reads(round_, *contents, ranges))
       reads.push_back({std::move(frames), contents.get()});
-    }
   }
   return reads;
 }
 
 std::vector<double> BucketSender::list_stored_bytes() const {
-  std::vector<double> bytes(round_.context.disks->get_disk_count());
-  for (const PlannedRead& read : list_reads(round_.spec.unfinished_ranges())) {
-    if (!read.frames.pages) bytes[read.frames.disk_index] += static_cast<double>(read.frames.get_bytes());
-  }
-  return bytes;
+  const std::vector<std::uint64_t> bytes = measure_held_buckets(round_).disk_bytes;
+  return {bytes.begin(), bytes.end()};
 }
 
 void BucketSender::plan_reads() {
@@ -74,6 +60,8 @@ void BucketSender::plan_reads() {
       reads_.push_back(std::move(read));
     }
   }
+  spdlog::info("bucket_reads_planned step_count={} read_count={} bytes={}", step_ranges_.size(), reads.size(),
+               total_bytes);
   round_.state.modify([&](RoundState& /*state*/) {
     machine_.emplace(std::move(reads), declared_reads_.size(), round_.settings.chunk_buffers_per_disk,
                      update.reread().step_count());
@@ -212,21 +200,14 @@ void BucketSender::fail_holder(std::exception_ptr error) {
   end_sending();
 }
 
-// The member's merge has about as much left to write as it has left to send.
 void BucketSender::check_disks() {
-  std::vector<std::uint64_t> unread_bytes(declared_reads_.size());
-  const std::optional<std::size_t> disk_index =
-      round_.state.modify([&](RoundState& state) -> std::optional<std::size_t> {
-        if (!machine_) return std::nullopt;
-        for (std::size_t index = 0; index < unread_bytes.size(); ++index)
-          unread_bytes[index] = machine_->get_unread_bytes(index);
-        return slow_disk_detector_.find_slow_disk(stopwatch_.get_seconds(), state.machine.get_sender().get_policy(),
-                                                  unread_bytes, unsent_bytes_);
-      });
-  if (!disk_index) return;
-  fail_holder(std::make_exception_ptr(io::DiskFailedError(
-      "disk {} would need longer for bucket_bytes={} than their distribution",
-      round_.context.disks->get_disk(*disk_index).get_directory().string(), unread_bytes[*disk_index])));
+  UnsentBuckets buckets{std::vector<std::uint64_t>(round_.context.disks->get_disk_count())};
+  round_.state.read([&](const RoundState& /*state*/) {
+    for (std::size_t index = 0; machine_ && index < buckets.disk_bytes.size(); ++index)
+      buckets.disk_bytes[index] = machine_->get_unread_bytes(index);
+    buckets.total_bytes = unsent_bytes_;
+  });
+  if (std::exception_ptr error = disk_check_.check_disks(buckets)) fail_holder(std::move(error));
 }
 
 void BucketSender::add_stage_times(pb::RoundResult& result) const {

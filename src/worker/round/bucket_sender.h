@@ -9,13 +9,12 @@
 
 #include "exchange/exchange.h"
 #include "sort/buckets/bucket_writer.h"
-#include "util/clock.h"
+#include "worker/round/bucket_disks.h"
 #include "worker/round/bucket_send_machine.h"
 #include "worker/round/chunk_buffers.h"
 #include "worker/round/partition_lanes.h"
 #include "worker/round/record_sender.h"
 #include "worker/round/round.h"
-#include "worker/round/slow_run_detector.h"
 
 namespace pipesort::worker {
 
@@ -70,9 +69,7 @@ class BucketSender final : public RecordSender {
   std::optional<BucketSendMachine> machine_;
   std::vector<io::DeclaredBytes> declared_reads_;
   std::uint64_t unsent_bytes_ = 0;
-  SlowRunDetector slow_disk_detector_;
-
-  const Stopwatch stopwatch_;
+  BucketDiskCheck disk_check_;
   // Includes the wait for pages.
   std::atomic<double> partition_seconds_ = 0;
   std::atomic<double> read_wait_seconds_ = 0;

@@ -9,15 +9,6 @@
 namespace pipesort::worker {
 namespace {
 
-sort::BucketStoreSettings get_store_settings(const pb::HolderSpec& spec) {
-  return {.step_count = spec.step_count(),
-          .page_bytes = spec.page_bytes(),
-          .page_count = spec.page_count(),
-          .segment_page_count = spec.segment_page_count(),
-          .queued_page_count = spec.queued_page_count(),
-          .lane_count = spec.lane_count()};
-}
-
 class HolderTask final : public Task {
  public:
   HolderTask(WorkerContext context, std::shared_ptr<Holder> holder, std::size_t heap_bytes)
@@ -45,7 +36,7 @@ class HolderTask final : public Task {
 
 Holder::Holder(const pb::HolderSpec& spec, io::DiskSet& disks, std::function<void()> notify)
     : store_(std::make_shared<sort::BucketStore>(record::SortKeyFormat(spec.record_size(), spec.key()), disks,
-                                                 get_store_settings(spec))),
+                                                 plan::get_store_settings(spec))),
       memory_bytes_(plan::get_bucket_store_bytes(spec)),
       notify_(std::move(notify)) {}
 

@@ -3,6 +3,8 @@
 #include "sort/buckets/piece_page.h"
 #include "util/clock.h"
 #include "util/concurrency/thread_group.h"
+#include "util/concurrency/wait.h"
+#include "worker/round/bucket_disks.h"
 
 namespace pipesort::worker {
 
@@ -27,8 +29,12 @@ pb::RoundResult PieceReceiver::store_pieces(Holder& holder, const std::stop_toke
 
   // A truncation ends only the wait for pages, so that every page is either stored and counted, or neither.
   std::stop_source truncation;
+  std::stop_source end;
+  const std::stop_callback end_with_truncation(truncation.get_token(), [&] { end.request_stop(); });
+  std::exception_ptr disk_error;
   ThreadGroup threads(stop);
   const std::stop_callback forward_stop(threads.get_stop_token(), [&] { truncation.request_stop(); });
+  threads.spawn("check-buckets", [&](const std::stop_token& /*stop*/) { check_disks(disk_error, end.get_token()); });
   for (std::size_t index = 0; index < store.get_settings().lane_count; ++index) {
     threads.spawn("store-pieces", [&, index](const std::stop_token& /*stop*/) {
       store_pages(writer, index, ledger, truncation.get_token());
@@ -38,7 +44,7 @@ pb::RoundResult PieceReceiver::store_pieces(Holder& holder, const std::stop_toke
     const bool is_truncated = round_.state.wait_and_modify(
         threads.get_stop_token(), [](const RoundState& state) { return !state.machine.expects_records(); },
         [](const RoundState& state) { return state.machine.get_update().is_truncated(); });
-    if (is_truncated) truncation.request_stop();
+    (is_truncated ? truncation : end).request_stop();
   } catch (const CancelledError&) {
     // join() throws the error of a thread.
   }
@@ -51,7 +57,8 @@ pb::RoundResult PieceReceiver::store_pieces(Holder& holder, const std::stop_toke
   pb::HeldPieces pieces;
   pieces.set_round_id(round_.spec.round_id());
   ledger.fill_pieces(pieces);
-  holder.add_round(std::move(pieces), std::move(contents));
+  // An earlier failure would have ended this round, and a later one ends the merge round.
+  disk_error ? store.fail(disk_error) : holder.add_round(std::move(pieces), std::move(contents));
 
   pb::RoundResult result;
   result.set_spilled_bytes(store.get_spilled_bytes() - earlier_spilled_bytes);
@@ -59,6 +66,20 @@ pb::RoundResult PieceReceiver::store_pieces(Holder& holder, const std::stop_toke
   time.set_stage("store_pieces");
   time.set_busy_seconds(store_seconds_);
   return result;
+}
+
+void PieceReceiver::check_disks(std::exception_ptr& error, const std::stop_token& stop) {
+  constexpr Seconds kCheckInterval{0.25};
+  const sort::BucketStore& store = round_.holder->get_store();
+  const std::vector<std::uint64_t> earlier_bytes = store.list_spilled_bytes();
+  const UnsentBuckets held = measure_held_buckets(round_);
+  for (BucketDiskCheck check(round_); sleep_unless_stopped(kCheckInterval, stop);) {
+    UnsentBuckets buckets{store.list_spilled_bytes(),
+                          held.total_bytes + received_record_count_ * round_.format.get_tagged_size()};
+    for (std::size_t index = 0; index < earlier_bytes.size(); ++index)
+      buckets.disk_bytes[index] += held.disk_bytes[index] - earlier_bytes[index];
+    error = check.check_disks(buckets);
+  }
 }
 
 // A request on `stop` ends the thread without an error.

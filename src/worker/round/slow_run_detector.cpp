@@ -1,6 +1,7 @@
 #include "worker/round/slow_run_detector.h"
 
 #include <numeric>
+#include <utility>
 
 #include "util/slowness.h"
 
@@ -15,12 +16,17 @@ constexpr double kMinScanSeconds = 10;
 constexpr double kRestTimeFactor = 4;
 // A slowdown must have lasted for this part of the scan's time. Short ones pass.
 constexpr double kEvidenceFraction = 0.2;
+// A disk that allows more than this pace costs little while the evidence grows, and may only seem slow because its
+// worker lacks a processor. Its time counts with the square of the lost pace.
+constexpr double kMaxFullEvidencePace = 0.5;
 
 }  // namespace
 
 std::optional<std::size_t> SlowRunDetector::find_slow_disk(double seconds, const SourcePolicy& policy,
                                                            std::span<const std::uint64_t> run_bytes,
                                                            std::uint64_t remaining_output_bytes) {
+  const double elapsed_seconds = seconds - std::exchange(check_seconds_, seconds);
+  const double earlier_evidence_seconds = std::exchange(evidence_seconds_, 0);
   // Unlike the typical rate, this one falls if many disks are slow.
   const double peer_rate = policy.get_advice().column_bytes_per_second();
   if (peer_rate == 0) return std::nullopt;
@@ -35,10 +41,13 @@ std::optional<std::size_t> SlowRunDetector::find_slow_disk(double seconds, const
     const double rate = policy.get_disk_rate(index);
     if (!is_slow(rate, peer_rate) || static_cast<double>(run_bytes[index]) <= rate * (merge_seconds + round_seconds))
       continue;
-    const bool has_lasted = seconds - healthy_seconds_ > std::max(kRateWindowSeconds, kEvidenceFraction * scan_seconds);
+    const double pace = rate * merge_seconds / static_cast<double>(run_bytes[index]);
+    const double weight = std::min(1.0, (1 - pace) / (1 - kMaxFullEvidencePace));
+    evidence_seconds_ = earlier_evidence_seconds + weight * weight * elapsed_seconds;
+    const bool has_lasted = evidence_seconds_ > std::max(kRateWindowSeconds, kEvidenceFraction * scan_seconds);
     return has_lasted ? std::optional(index) : std::nullopt;
   }
-  healthy_seconds_ = seconds;
+
   return std::nullopt;
 }
 

@@ -25,8 +25,9 @@ class SlowRunDetector {
  private:
   const std::uint64_t input_bytes_;
   const std::size_t member_count_;
-  // The latest time at which going on was faster.
-  double healthy_seconds_ = 0;
+  double check_seconds_ = 0;
+  // The weighted time since going on was last faster.
+  double evidence_seconds_ = 0;
 };
 
 }  // namespace pipesort::worker

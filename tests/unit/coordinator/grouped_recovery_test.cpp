@@ -112,6 +112,18 @@ TEST_F(GroupedRecoveryTest, BucketsOutlastTheRepairOfTheInput) {
   EXPECT_EQ(get_counter(status, "input_rebuilt"), 0);
 }
 
+TEST_F(GroupedRecoveryTest, ForecastCountsTheRepairOfTheInput) {
+  start_merge();
+  lose_workers({0, 1});
+  for (const auto& worker : cluster_.world.workers) worker->is_hung = true;
+  cluster_.run_for(0.5);
+  const pb::JobStatus first = get_leader().get_job_status("sort");
+  cluster_.run_for(0.5);
+  const pb::JobStatus second = get_leader().get_job_status("sort");
+  ASSERT_EQ(second.phase(), "repairing_input");
+  EXPECT_NEAR(first.remaining_seconds() - second.remaining_seconds(), 0.5, 0.3);
+}
+
 TEST_F(GroupedRecoveryTest, FailoverDuringTheRepairOfTheInputRepeatsTheLoan) {
   start_merge();
   lose_workers({0, 1});

@@ -117,6 +117,18 @@ class MergeScheduleTest : public testing::Test {
     return counts;
   }
 
+  // Returns the most reads that a segment needs for the buckets which stay with their members.
+  static int count_max_reads(const std::vector<BucketPart>& parts) {
+    std::map<std::uint32_t, std::uint32_t> last_steps;
+    std::vector<int> counts(kStepCount);
+    for (const BucketPart& part : parts) {
+      if (part.range.member_index() != part.preferred_index) continue;
+      const auto [entry, is_first] = last_steps.emplace(part.stored_step, part.step);
+      if (std::exchange(entry->second, part.step) != part.step || is_first) ++counts[part.stored_step];
+    }
+    return std::ranges::max(counts);
+  }
+
   std::vector<double> shares_ = std::vector<double>(kMemberCount, 1);
 };
 
@@ -137,12 +149,33 @@ TEST_F(MergeScheduleTest, SurvivorsShareALostRangeAndStillReadTheirStepsTogether
   std::vector<int> counts = count_parts(parts);
   counts.erase(counts.begin() + 20);
   EXPECT_LE(std::ranges::max(counts), 18);
-  std::map<std::uint32_t, std::uint32_t> steps;
-  for (const BucketPart& part : parts) {
-    if (!part.is_continuation) continue;
-    ASSERT_EQ(part.range.member_index(), part.preferred_index);
-    ASSERT_EQ(steps.emplace(part.stored_step, part.step).first->second, part.step);
+  for (const BucketPart& part : parts)
+    ASSERT_TRUE(!part.is_continuation || part.range.member_index() == part.preferred_index);
+  // The members below the lost range merge their parts of it last, and the others first.
+  EXPECT_LE(count_max_reads(parts), 2);
+}
+
+TEST_F(MergeScheduleTest, TwoRangesThatAreLostBeforeTheMergeSplitEachReadAtMostThreeTimes) {
+  std::vector<BucketPart> parts = make_parts(0);
+  for (BucketPart& part : parts) {
+    if (part.preferred_index == 15 || part.preferred_index == 30) part.preferred_index.reset();
   }
+  shares_[15] = shares_[30] = 0;
+  EXPECT_LE(schedule_merge(parts, shares_, /*min_excess_count=*/0), kStepCount + 4 + 3);
+  EXPECT_LE(count_max_reads(parts), 4);
+}
+
+TEST_F(MergeScheduleTest, MembersThatWereInterruptedInDifferentStepsShareTheirReads) {
+  std::mt19937_64 random(1);
+  std::vector<std::uint32_t> first_steps(kMemberCount);
+  for (std::uint32_t& step : first_steps) step = 30 + random() % 3;
+  std::vector<BucketPart> parts = make_parts(30, 20);
+  std::erase_if(parts, [&](const BucketPart& part) {
+    return part.preferred_index && part.stored_step < first_steps[*part.preferred_index];
+  });
+  shares_[20] = 0;
+  schedule_merge(parts, shares_, /*min_excess_count=*/0);
+  EXPECT_LE(count_max_reads(parts), 2);
 }
 
 TEST_F(MergeScheduleTest, SlowMemberGetsFewerPartsEvenlyOverTheSteps) {

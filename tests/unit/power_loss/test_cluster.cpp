@@ -8,6 +8,7 @@
 #include "coordinator/server/run_coordinator.h"
 #include "coordinator/store/catalog.h"
 #include "coordinator/store/stored_manifest.h"
+#include "coordinator/store/stored_sort_progress.h"
 #include "io/paths.h"
 #include "io/small_file.h"
 #include "power_loss/durable_state.h"
@@ -115,9 +116,8 @@ std::vector<pb::Manifest> TestCluster::read_manifests() {
     if (entry.first.starts_with(coordinator::kDatasetPrefix)) manifests.push_back(coordinator::unpack_manifest(entry));
   }
   for (const auto& job : coordinator::take_catalog_entries<pb::JobRecord>(entries, coordinator::kJobPrefix)) {
-    const auto entry = entries.find(coordinator::make_catalog_key(coordinator::kSortPrefix, job.status().job_id()));
-    if (entry == entries.end()) continue;
-    manifests.push_back(make_sort_manifest(job, coordinator::parse_catalog_entry<pb::SortProgress>(*entry)));
+    if (const auto progress = coordinator::StoredSortProgress::parse(entries, job.status().job_id()))
+      manifests.push_back(make_sort_manifest(job, *progress));
   }
   return manifests;
 }

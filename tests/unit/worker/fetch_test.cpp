@@ -181,6 +181,15 @@ TEST_F(FetchTest, RangeIsGivenUpOnlyIfItsRunsStaySlowerThanAnotherRound) {
   EXPECT_TRUE(is_given_up(150, kTypicalRate / 10));
 }
 
+TEST_F(FetchTest, DiskThatBarelyDelaysTheMergeNeedsLongerEvidence) {
+  // The merge takes 200 s, the slow disk 250 s, and another round 10 s.
+  constexpr std::uint64_t kBytes = 1'000'000;
+  const SourcePolicy& policy = start_scan(kTypicalRate / 2.5).get_policy();
+  SlowRunDetector detector(/*input_bytes=*/0, /*member_count=*/SIZE_MAX);
+  EXPECT_FALSE(detector.find_slow_disk(15, policy, std::array{kBytes}, kBytes));
+  EXPECT_TRUE(detector.find_slow_disk(20, policy, std::array{kBytes}, kBytes));
+}
+
 TEST_F(FetchTest, SmallClusterWaitsLongerForRunsBecauseFewerMembersShareTheRest) {
   // The slow disk needs 400 s. The other members need 200 s more, and then 140 s for the scan of another round.
   constexpr std::uint64_t kBytes = 1'000'000;

@@ -33,7 +33,7 @@ RoundBalancer::RoundBalancer(ResumableJobContext& context, const SortParameters&
       plan_(*progress.mutable_round()),
       members_(members),
       faults_(faults),
-      change_seconds_(plan::predict_round_change_seconds(members.get_count())) {}
+      change_seconds_(plan::predict_round_start_seconds(members.get_count())) {}
 
 void RoundBalancer::set_capacities(std::span<const pb::MemberCapacity> capacities) {
   slowdown_detector_ = make_slowdown_detector(parameters_.shape, plan_, capacities);

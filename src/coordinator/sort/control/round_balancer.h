@@ -36,6 +36,7 @@ class RoundBalancer {
   pb::RoundPlan& plan_;
   const RoundMembers& members_;
   FaultDetector& faults_;
+  // Of a round whose other members have finished.
   const double change_seconds_;
   std::optional<SlowdownDetector> slowdown_detector_;
   TailDetector tail_detector_{change_seconds_};

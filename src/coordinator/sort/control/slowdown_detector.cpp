@@ -21,8 +21,9 @@ constexpr double kMinDelayingBusyFraction = 0.2;
 constexpr double kMinSaturatedBusyFraction = 0.85;
 constexpr double kMinMildDelayFraction = 0.05;
 // Among a thousand disks, one is nearly always slow for a moment. So a slowdown must last until it has cost this part
-// of the delay that justifies another round.
-constexpr double kMinLostDelayFraction = 0.25;
+// of the delay that justifies another round, which is one change of rounds. A severe one is rarely noise.
+constexpr double kMinLostDelayFraction = 0.5;
+constexpr double kMinSeverelyLostDelayFraction = 0.25;
 
 }  // namespace
 
@@ -107,8 +108,9 @@ std::optional<DiskSlowdown> SlowdownDetector::find_slowdown(std::span<const Disk
     const double start_seconds = previous_starts.try_emplace(member.member_index, seconds).first->second;
     delay_start_seconds_[member.member_index] = start_seconds;
     const double lasted_seconds = std::max(waited_seconds, seconds - start_seconds);
-    if (lasted_seconds < kRateWindowSeconds || (1 - pace) * lasted_seconds < kMinLostDelayFraction * min_delay_seconds_)
-      continue;
+    const double min_lost_seconds =
+        (is_severe ? kMinSeverelyLostDelayFraction : kMinLostDelayFraction) * min_delay_seconds_;
+    if (lasted_seconds < kRateWindowSeconds || (1 - pace) * lasted_seconds < min_lost_seconds) continue;
     if (!slowest || relative_rate < slowest->relative_rate)
       slowest = DiskSlowdown{member.member_index, relative_rate, is_severe};
   }

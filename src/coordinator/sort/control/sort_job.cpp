@@ -259,7 +259,7 @@ void SortJob::check_round_limit() {
               progress_.round_count(), aborted_round_count_, progress_.last_fault());
 }
 
-// A sort that has buckets keeps them, unless it has chosen them itself and only a direct round still fits.
+// A sort that has started with merge groups keeps them, unless only a direct round still fits.
 SortAdmission SortJob::plan_exchange(WorkerList receivers) const {
   SortParameters parameters = parameters_;
   // A round that only tallies the input has no buckets, and the memory reserve has no room for any.
@@ -277,7 +277,8 @@ SortAdmission SortJob::plan_exchange(WorkerList receivers) const {
                           context_.find_replaced_dataset(), unscanned_fraction);
   };
   const pb::ExchangeRoute requested_route = parameters_.shape.exchange_route;
-  if (!holders_.has_buckets() || requested_route == pb::ExchangeRoute::grouped) return plan_route(requested_route);
+  if (!holders_.has_buckets() && (requested_route != pb::ExchangeRoute::grouped || progress_.round_count() == 0))
+    return plan_route(requested_route);
   try {
     SortAdmission grouped = plan_route(pb::ExchangeRoute::grouped);
     if (unscanned_fraction == 0 || ledger.get_space_factor(context_.get_job_id(), grouped.requirement) >= 1)
@@ -381,9 +382,10 @@ void SortJob::start_round() {
   *progress_.mutable_round() = std::move(plan);
   create_round();
   breakdown_.start_round(round_->get_members(), get_breakdown_kind(progress_.round().kind()));
-  round_->start(find_unfinished_ranges(progress_).ranges, admission, std::move(groups),
-                plan_pending_parity(context_, parameters_, progress_, admission.requirement));
-  forecast_.start_round(round_->get_members(), admission.model);
+  TaskSpecs pending_parity = plan_pending_parity(context_, parameters_, progress_, admission.requirement);
+  const bool encodes_finished_output = !pending_parity.empty();
+  round_->start(find_unfinished_ranges(progress_).ranges, admission, std::move(groups), std::move(pending_parity));
+  forecast_.start_round(round_->get_members(), admission.model, encodes_finished_output);
   forecast_.update_estimate();
   context_.record_progress();
   handle_round_change();

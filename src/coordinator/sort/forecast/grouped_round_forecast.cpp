@@ -50,8 +50,8 @@ std::vector<MemberWork> GroupedRoundForecast::describe_members() const {
 
 double GroupedRoundForecast::update_estimate() {
   const bool is_merge = plan_.kind() == pb::merge_round;
-  const double round_seconds =
-      is_merge ? plan_.predicted_merge_seconds() : plan_.scanned_fraction() * plan_.predicted_scan_seconds();
+  const double round_seconds = is_merge ? plan_.predicted_merge_seconds() + encoding_seconds_
+                                        : plan_.scanned_fraction() * plan_.predicted_scan_seconds();
   const double done_fraction = get_done_fraction();
   // The members of a truncated round leave the rest of their work to the next one.
   const PassSeconds stragglers =

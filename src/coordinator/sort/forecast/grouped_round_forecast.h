@@ -11,13 +11,14 @@ namespace pipesort::coordinator {
 // pace that the round has had so far, or the time of its stragglers.
 class GroupedRoundForecast {
  public:
-  // The arguments must outlive the object.
+  // The references must outlive the object. `encoding_seconds` is for finished output that the round encodes again.
   GroupedRoundForecast(const JobContext& context, const SortParameters& parameters, const pb::RoundPlan& plan,
-                       const RoundMembers& members)
+                       const RoundMembers& members, double encoding_seconds)
       : context_(context),
         parameters_(parameters),
         plan_(plan),
         members_(members),
+        encoding_seconds_(encoding_seconds),
         stragglers_(context.get_workers(), members, parameters.shape) {}
 
   // Returns the seconds until the output is complete, so they include the rounds that have to follow.
@@ -32,6 +33,7 @@ class GroupedRoundForecast {
   const SortParameters& parameters_;
   const pb::RoundPlan& plan_;
   const RoundMembers& members_;
+  const double encoding_seconds_;
   StragglerForecast stragglers_;
   // The time and get_done_fraction() of the first estimate with ranges.
   std::optional<std::pair<double, double>> start_;

@@ -18,15 +18,10 @@ constexpr double kStageWindowSeconds = 10;
 
 }  // namespace
 
-double count_missing_bytes(const FinishedRanges& ranges, const plan::SortShape& shape, const WorkerMap& workers) {
-  std::uint64_t bytes = 0;
-  for (const pb::FinishedRange& finished : ranges) {
-    for (const pb::DataFile& file : finished.partition().files()) {
-      bytes += storage::get_stored_size(file, shape.record_size) *
-               subtract_saturating(shape.output_replica_count, list_usable_replicas(workers, file).size());
-    }
-  }
-  return static_cast<double>(bytes);
+double count_missing_bytes(const pb::DataFile& file, const plan::SortShape& shape, const WorkerMap& workers) {
+  return static_cast<double>(
+      storage::get_stored_size(file, shape.record_size) *
+      subtract_saturating(shape.output_replica_count, list_usable_replicas(workers, file).size()));
 }
 
 RestorationSeconds predict_restoration(const RestorationDemand& demand, const plan::SortShape& shape,

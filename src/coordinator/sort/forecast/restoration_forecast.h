@@ -28,8 +28,8 @@ struct RestorationDemand {
   std::size_t finished_worker_count = 0;
 };
 
-// Returns RestorationDemand::missing_bytes.
-double count_missing_bytes(const FinishedRanges& ranges, const plan::SortShape& shape, const WorkerMap& workers);
+// Returns the part of RestorationDemand::missing_bytes that is due to `file`.
+double count_missing_bytes(const pb::DataFile& file, const plan::SortShape& shape, const WorkerMap& workers);
 
 // Assumes that all workers which accept data share the work.
 RestorationSeconds predict_restoration(const RestorationDemand& demand, const plan::SortShape& shape,

@@ -30,14 +30,20 @@ double get_compression_ratio(const RoundMembers& members) {
 
 }  // namespace
 
-void SortForecast::start_round(const RoundMembers& members, std::optional<plan::SortPlan> model) {
+void SortForecast::start_round(const RoundMembers& members, std::optional<plan::SortPlan> model,
+                               bool encodes_finished_output) {
   // The admission knows only the ratio of the stored input.
   if (compression_ratio_ > 1) model.reset();
   round_.emplace(Round{members, RoundForecast(context_, parameters_, progress_, members, time_factor_),
                        context_.get_seconds(), std::move(model)});
-  if (progress_.round().kind() != pb::direct_round)
-    round_->grouped_forecast.emplace(context_, parameters_, progress_.round(), members);
   next_round_key_.reset();
+  grouped_seconds_.reset();
+  if (progress_.round().kind() == pb::direct_round) return;
+  round_->grouped_forecast.emplace(context_, parameters_, progress_.round(), members,
+                                   encodes_finished_output ? restoration_seconds_.encoding : 0);
+  if (!encodes_finished_output) return;
+  abandoning_workers_.clear();
+  exposed_record_count_ = 0;
 }
 
 void SortForecast::end_round() {
@@ -61,14 +67,15 @@ void SortForecast::update_estimate(const PreCommit* pre_commit) {
   const double restoration_seconds = estimate_restoration_seconds(pre_commit);
   const double elapsed_seconds = is_lower_bound() ? 0 : context_.get_seconds() - update_seconds_;
   update_seconds_ = context_.get_seconds();
-  remaining_seconds_ =
-      std::max(kMinRemainingSeconds, round_seconds + time_factor_ * next_round_seconds_ + restoration_seconds);
+  remaining_seconds_ = std::max(kMinRemainingSeconds, round_seconds + estimate_loan_seconds() +
+                                                          time_factor_ * next_round_seconds_ + restoration_seconds);
   if (!is_lower_bound()) context_.advance_progress(elapsed_seconds, remaining_seconds_);
 }
 
 // The estimate is zero until a new leader has heard from the workers, and the minimum once it has run out.
 bool SortForecast::is_lower_bound() const {
   if (round_ && round_->grouped_forecast && progress_.round().is_truncated()) return true;
+  if (loan_end_seconds_ && *loan_end_seconds_ <= context_.get_seconds()) return true;
   return lacks_input_ || remaining_seconds_ == 0 || (!round_ && remaining_seconds_ == kMinRemainingSeconds);
 }
 
@@ -118,7 +125,7 @@ const plan::SortPlan& SortForecast::update_round_model(Round& round) {
 }
 
 double SortForecast::estimate_round_seconds(Round& round) {
-  if (round.grouped_forecast) return round.grouped_forecast->update_estimate();
+  if (round.grouped_forecast) return grouped_seconds_.emplace(round.grouped_forecast->update_estimate());
   // The members of a truncated round have only their current step left.
   if (progress_.round().is_truncated() && round.members.count_unsealed_members() > 0) return 0;
   const plan::SortPlan& model = update_round_model(round);
@@ -173,7 +180,11 @@ RestorationSeconds SortForecast::predict_restoration_seconds(double finished_cou
   const WorkerMap& workers = context_.get_workers();
   plan::SortShape shape = parameters_.shape;
   shape.is_protection_inside_racks = progress_.round().is_rack_local();
-  RestorationDemand demand{.missing_bytes = count_missing_bytes(progress_.finished_ranges(), shape, workers)};
+  RestorationDemand demand;
+  for (const pb::FinishedRange& finished : progress_.finished_ranges()) {
+    for (const pb::DataFile& file : finished.partition().files())
+      demand.missing_bytes += count_missing_bytes(file, shape, workers);
+  }
   for (const std::uint32_t index : list_abandoning_members()) {
     const RoundMembers& members = round_.value().members;
     const auto output_count = static_cast<double>(members.get_progress(index).output_record_count());
@@ -204,6 +215,24 @@ double SortForecast::estimate_restoration_seconds(const PreCommit* pre_commit) {
                                        context_.get_seconds());
 }
 
+double SortForecast::estimate_loan_seconds() {
+  if (!context_.is_lending_budget()) {
+    loan_end_seconds_.reset();
+    return 0;
+  }
+  if (!loan_end_seconds_) {
+    plan::SortShape input = parameters_.shape;
+    input.record_size = parameters_.shape.get_input_record_size();
+    input.output_replica_count = input.input_replica_count;
+    input.has_output_parity = input.input_column_count > 0;
+    RestorationDemand demand;
+    for (const SortFile& entry : parameters_.files)
+      demand.missing_bytes += count_missing_bytes(*entry.file, input, context_.get_workers());
+    loan_end_seconds_ = context_.get_seconds() + predict_restoration(demand, input, context_.get_workers()).copy;
+  }
+  return std::max(0.0, *loan_end_seconds_ - context_.get_seconds());
+}
+
 void SortForecast::update_next_round() {
   const std::tuple key(context_.get_membership().get_version(), list_abandoning_members().size());
   if (std::exchange(next_round_key_, key) == key) return;
@@ -213,6 +242,10 @@ void SortForecast::update_next_round() {
   lacks_input_ = needs_round && find_unmet_precondition(parameters_, context_.get_workers());
   next_round_seconds_ = 0;
   if (!needs_round || (round_ && round_->grouped_forecast)) return;
+  if (grouped_seconds_ && progress_.has_buckets()) {
+    next_round_seconds_ = *grouped_seconds_ / time_factor_;
+    return;
+  }
   const std::vector<const WorkerInfo*> receivers =
       list_sort_candidates(parameters_, context_.get_workers(), context_.get_space_ledger(), context_.get_job_id());
   next_round_seconds_ = plan_round(receivers, finished_count, parameters_.shape.exchange_route).prediction.seconds();

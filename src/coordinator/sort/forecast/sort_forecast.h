@@ -21,8 +21,10 @@ class SortForecast {
   SortForecast(ResumableJobContext& context, const SortParameters& parameters, const pb::SortProgress& progress)
       : context_(context), parameters_(parameters), progress_(progress) {}
 
-  // `members` must live until end_round(). A round that an earlier leader has started has no `model`.
-  void start_round(const RoundMembers& members, std::optional<plan::SortPlan> model);
+  // `members` must live until end_round(). A round that an earlier leader has started has no `model`. One
+  // that `encodes_finished_output` leaves no encoding for the commit.
+  void start_round(const RoundMembers& members, std::optional<plan::SortPlan> model,
+                   bool encodes_finished_output = false);
   void end_round();
 
   // Also advances the job's progress. Evaluates the cost model only if the workers, the losses or the compression ratio
@@ -54,6 +56,8 @@ class SortForecast {
   // The output will have `finished_count` records when the current round has ended.
   RestorationSeconds predict_restoration_seconds(double finished_count);
   double estimate_restoration_seconds(const PreCommit* pre_commit);
+  // Returns the rest of the time for which the sort lends its budget to a repair of its input.
+  double estimate_loan_seconds();
   void update_next_round();
   bool is_lower_bound() const;
 
@@ -73,6 +77,9 @@ class SortForecast {
   std::set<std::string> abandoning_workers_;
   double exposed_record_count_ = 0;
   RestorationForecast restoration_;
+  // The latest estimate of a round of merge groups, which includes the rounds after it.
+  std::optional<double> grouped_seconds_;
+  std::optional<double> loan_end_seconds_;
   double remaining_seconds_ = 0;
   double update_seconds_ = 0;
   std::optional<pb::CompressionGain> compression_gain_;

@@ -9,15 +9,13 @@
 #include "coordinator/sort/sort_progress.h"
 #include "plan/groups/disk_shares.h"
 #include "plan/ranges/range_cuts.h"
+#include "plan/space.h"
 #include "sort/partition/bucket_list.h"
 #include "sort/partition/holder_table.h"
 #include "sort/partition/slice_map.h"
 
 namespace pipesort::coordinator {
 namespace {
-
-// Planned shares leave the rest of the reserved space for their errors.
-constexpr double kPlannedShareLimit = 0.9;
 
 std::vector<pb::MemberCapacity> list_capacities(std::span<const pb::SampleSummary> summaries) {
   std::vector<pb::MemberCapacity> capacities(summaries.size());
@@ -124,7 +122,7 @@ double GroupedRound::get_tagged_size() const {
 std::vector<double> GroupedRound::choose_range_sizes(std::span<const pb::SampleSummary> summaries,
                                                      double record_count) const {
   const pb::RoundPlan& round = progress_.round();
-  const double max_record_count = kPlannedShareLimit * static_cast<double>(round.max_output_record_count());
+  const double max_record_count = plan::kPlannedShareLimit * static_cast<double>(round.max_output_record_count());
   std::vector<plan::MemberDisks> members =
       select_elements(plan::list_member_disks(list_capacities(summaries), record_count * get_tagged_size()),
                       list_receiver_indexes(round));
@@ -193,7 +191,7 @@ void GroupedRound::plan_distribution(std::span<const pb::MemberCapacity> capacit
     const std::vector<double> shares = plan::divide_by_disk_time(
         select_elements(disks, member_indexes),
         pieces_.get_missing_fraction(group_index) * estimate_group_bytes(group_index, unfinished_ranges),
-        kPlannedShareLimit * static_cast<double>(round.max_output_record_count()) * get_tagged_size());
+        plan::kPlannedShareLimit * static_cast<double>(round.max_output_record_count()) * get_tagged_size());
     for (std::size_t index = 0; index < shares.size(); ++index)
       round.set_holder_bytes(static_cast<int>(member_indexes[index]), static_cast<std::uint64_t>(shares[index]));
   }

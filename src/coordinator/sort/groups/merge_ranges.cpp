@@ -20,6 +20,8 @@ constexpr double kMinMovedSeconds = 2;
 // What one member that leaves the stored steps adds to the time for reading the buckets: a seek and a page for each
 // segment. That is about 1.5% with 64 GB of memory, and 6% with 120 MB; see journal/cost-of-a-loss.md.
 constexpr double kSplitReadFraction = 0.03;
+// Seeks take the rest of a disk's time.
+constexpr double kMaxDiskUtilization = 0.95;
 
 // Returns the unfinished parts of a group's buckets. `member_indexes` are its members.
 std::vector<plan::BucketPart> list_bucket_parts(const pb::SortProgress& progress, const UnfinishedRanges& unfinished,
@@ -79,10 +81,10 @@ std::size_t move_late_members_last(const pb::SortProgress& progress, std::vector
   return end != member_indexes.begin() ? end - member_indexes.begin() : member_indexes.size();
 }
 
-// Returns the relative shares of a group's members in its `parts`.
+// Returns the relative shares of a group's members in its `parts`. The round takes `min_seconds` anyway.
 std::vector<double> choose_merge_shares(std::span<const plan::BucketPart> parts,
                                         std::span<const plan::MemberDisks> member_disks, double bytes_per_record,
-                                        double max_record_count) {
+                                        double max_record_count, double min_seconds) {
   std::vector<plan::MemberShare> members(member_disks.size());
   double total_bytes = 0;
   for (const plan::BucketPart& part : parts) {
@@ -92,13 +94,22 @@ std::vector<double> choose_merge_shares(std::span<const plan::BucketPart> parts,
   const std::vector<double> balanced_bytes =
       plan::divide_by_disk_time(member_disks, total_bytes, bytes_per_record * max_record_count);
   std::vector<double> read_seconds;
+  std::vector<double> disk_seconds;
   for (std::size_t index = 0; index < members.size(); ++index) {
     members[index].balanced_bytes = balanced_bytes[index];
     members[index].bytes_per_second = member_disks[index].get_bytes_per_second();
-    for (const plan::DiskLoad& disk : member_disks[index].disks)
+    double bytes = balanced_bytes[index];
+    for (const plan::DiskLoad& disk : member_disks[index].disks) {
       read_seconds.push_back(disk.bytes / disk.bytes_per_second);
+      bytes += disk.bytes;
+    }
+    disk_seconds.push_back(bytes / members[index].bytes_per_second);
   }
-  return plan::keep_planned_shares(members, kSplitReadFraction * find_median(std::move(read_seconds)));
+  return plan::keep_planned_shares(
+      members,
+      {.seconds_per_move = kSplitReadFraction * find_median(std::move(read_seconds)),
+       .spare_seconds = std::max(0.0, kMaxDiskUtilization * min_seconds - find_median(std::move(disk_seconds))),
+       .free_bytes = total_bytes / static_cast<double>(parts.size())});
 }
 
 }  // namespace
@@ -124,8 +135,9 @@ void select_merge_ranges(const SortParameters& parameters, const PieceTable& pie
         list_bucket_parts(progress, unfinished, pieces, group_index, member_indexes, keeps_partitions));
     if (parts.empty()) continue;
     const std::vector<plan::MemberDisks> member_disks = select_elements(disks, member_indexes);
-    const std::vector<double> shares = choose_merge_shares(parts, member_disks, bytes_per_record,
-                                                           static_cast<double>(round.max_output_record_count()));
+    const std::vector<double> shares =
+        choose_merge_shares(parts, member_disks, bytes_per_record, static_cast<double>(round.max_output_record_count()),
+                            round.predicted_merge_seconds());
     const double slowest_rate =
         std::ranges::min(member_disks, {}, &plan::MemberDisks::get_bytes_per_second).get_bytes_per_second();
     const double min_excess_count = keeps_partitions ? HUGE_VAL : kMinMovedSeconds * slowest_rate / bytes_per_record;
