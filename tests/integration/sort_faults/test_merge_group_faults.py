@@ -164,6 +164,15 @@ def test_bad_disk_with_buckets_costs_one_holder(start_cluster, fault):
     assert list_distributed_fractions(finish_sort(cluster))[0] < 2 / 6
 
 
+def test_disk_that_slows_down_in_the_distribution_does_not_end_a_merge_round(start_cluster):
+    cluster = start_sort(start_cluster, nodes=6)
+    wait_for_fraction(cluster, "scanned_record_count", 0.6)
+    cluster.throttle(FAULTY_INDEX, 0, "0.04MB/s")
+    wait_for_event(cluster, "buckets_lost")
+    kinds = [entry["kind"] for entry in finish_sort(cluster)["breakdown"]["rounds"]]
+    assert kinds.count("merge") == 1
+
+
 @pytest.mark.parametrize("phase", ["distribution", "merge"])
 def test_worker_whose_disks_all_become_very_slow_leaves(start_cluster, phase):
     cluster = start_sort(start_cluster, nodes=6)
