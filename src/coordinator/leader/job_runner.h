@@ -14,6 +14,7 @@
 #include "coordinator/leader/job_reporter.h"
 #include "coordinator/leader/name_order.h"
 #include "coordinator/leader/space_admission.h"
+#include "coordinator/store/stored_sort_progress.h"
 
 namespace pipesort::coordinator {
 
@@ -232,6 +233,7 @@ class JobRunner final : public ResumableJobContext, public ImportJobContext, pub
   SpaceAdmission space_admission_{cluster_};
   JobReporter reporter_{cluster_, record_};
   JobUsage usage_;
+  StoredSortProgress stored_progress_;
   // On the job clock.
   double staged_seconds_ = 0;
   double allocation_seconds_ = 0;

@@ -146,7 +146,7 @@ void JobRunner::mark_replica_bad(const std::string& worker, std::uint64_t file_i
 void JobRunner::commit_progress(const pb::SortProgress& progress) {
   stage_record();
   cluster_.membership.stage_changed_records();
-  term_.catalog.put(make_catalog_key(kSortPrefix, get_job_id()), progress);
+  stored_progress_.stage_put(term_.catalog, get_job_id(), progress);
   term_.catalog.commit();
 }
 

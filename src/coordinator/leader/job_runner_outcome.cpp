@@ -11,7 +11,7 @@
 namespace pipesort::coordinator {
 
 void JobRunner::stage_attempt_end() {
-  if (descriptor_.recovery == JobRecovery::kResume) term_.catalog.erase(make_catalog_key(kSortPrefix, get_job_id()));
+  if (descriptor_.recovery == JobRecovery::kResume) stored_progress_.stage_erase(term_.catalog, get_job_id());
   term_.catalog.run_after_commit([this] {
     for (const TaskId task_id : usage_.list_task_ids()) release_task(task_id);
   });

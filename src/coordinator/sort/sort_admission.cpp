@@ -14,6 +14,7 @@
 #include "coordinator/tasks/file_replicas.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "plan/cost_model.h"
+#include "plan/group_model.h"
 #include "plan/node_model.h"
 #include "plan/parity_settings.h"
 #include "plan/space.h"
@@ -351,9 +352,12 @@ SortAdmission plan_shape_admission(const SortParameters& parameters, WorkerList 
 SortAdmission plan_admission(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
                              const std::string& job_id, std::optional<std::uint64_t> finished_record_count,
                              const ManifestPointer& replaced, double missing_piece_fraction) {
-  const auto plan_with = [&](double bucket_fraction, bool may_use_groups) {
+  const auto plan_with = [&](double piece_fraction, bool may_use_groups) {
     SortParameters changed = parameters;
-    changed.shape.bucket_fraction = bucket_fraction;
+    std::vector<pb::NodeHardware> nodes;
+    for (const WorkerInfo* worker : candidates) nodes.push_back(worker->hardware);
+    changed.shape.bucket_fraction =
+        piece_fraction > 0 ? piece_fraction * plan::estimate_spilled_fraction(nodes, parameters.shape) : 0;
     changed.shape.may_use_groups = may_use_groups;
     return plan_shape_admission(changed, candidates, ledger, job_id, finished_record_count, replaced);
   };
