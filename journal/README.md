@@ -189,6 +189,7 @@ called the accumulator.
 - [time-breakdown-0.5.0](time-breakdown-0.5.0.md): Where the time goes in the nights of 40 and 100 TB on 400 machines.
 - [last-seconds](last-seconds.md): Where the time beyond the disks' work goes on 400 machines.
 - [night-on-400-machines](night-on-400-machines.md): The pilot, the healthy night, and two ordinary nights that did not finish.
+- [pacing-members](pacing-members.md): A member with a saturated processor loses its range, and stays a holder.
 - [grouped-nights-on-400-machines](grouped-nights-on-400-machines.md): The nights with merge groups: the question of each, its table, and what it changed.
 - [saturated-uplinks](saturated-uplinks.md): That night on 200 local workers behind real queues, and why healthy links were blamed.
 - [uneven-input](uneven-input.md): The tail of a first pass on healthy disks with extra input, and how much of it the benchmark had caused.

@@ -1,0 +1,32 @@
+# A saturated member paces its group
+
+## The problem
+
+In the longest merge round of the [first night with groups](grouped-nights-on-400-machines.md), the eight racks wrote 440,
+405, 395, 400, 450, 390, 360 and 435 MB/s. The slowest three had idle disks (77% busy), and each had a machine whose one core
+was 90 to 98% busy, half of it with time that its host had taken. The median machine was 48% busy, mostly with its network
+tunnel. A group advances through its steps together, with about one step of slack, so such a member sets the pace of 50.
+One rack fell 20% behind, which would be 140 s at 100 TB.
+
+The detector of slow members did not act. It wants a processor below two thirds of the needed speed for most of the time,
+and its cure, removal, loses the member's buckets and rebuilds its input through the uplinks.
+
+Of 400 machines, about 15 were over 88% busy for minutes of the merge, and 6 were saturated. Only half of those six had been
+busy during the distribution.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More steps of slack | Rejected by reasoning. The episodes last minutes, and a step takes 3 to 7 s. The memory comes from the buckets |
+| Let holders skip a late receiver within the round | Not built. It needs no change of rounds, but a new state in the exchange, and the skipped ranges need a further round anyway |
+| Weight ranges by measured CPU speed | Rejected. The speed changes by the minute, and each range that leaves the stored steps costs seeks |
+| **Take the range from the member, and keep it as a holder** | Chosen. By the bytes that it moves, that halves its load. It costs its group 1/49, and reuses the rule for late members |
+
+## The rule
+
+While a member's processor is saturated, it is charged with the time that its group loses against the fastest group, less
+what the others would need for its range. The round ends once that has reached the cost of a change of rounds, if the rest
+of the round would lose twice as much again. Every member with a charge then loses its range, so one change serves several.
+A round that ends for another reason applies the charges for free, and so does the end of the distribution for members that
+were saturated for a fifth of it.

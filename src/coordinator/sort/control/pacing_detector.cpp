@@ -1,0 +1,112 @@
+#include "coordinator/sort/control/pacing_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/sort/control/tail_detector.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// A processor counts only while it is also twice as busy as the median one, which could otherwise take no more work.
+constexpr double kMinSaturatedCpuFraction = 0.8;
+constexpr double kMinSaturatedCpuFactor = 2;
+// The fastest group is this much faster than another one without any slow member.
+constexpr double kGroupRateNoiseFraction = 0.03;
+// Less than this may be one pause.
+constexpr double kMinPacingLostSeconds = 2.5;
+constexpr double kMinSaturatedSeconds = 20;
+// On 400 machines, a group with a saturated member merged 10 to 20% slower; see journal/pacing-members.md.
+constexpr double kExpectedPacingFraction = 0.1;
+
+// Returns the part of a group's time that it costs if one of its members has no range.
+double get_takeover_fraction(double member_count) { return 1 / std::max(1.0, member_count - 1); }
+
+}  // namespace
+
+void PacingDetector::add_members(std::span<const PacedMember> members, double seconds, double planned_seconds) {
+  if (groups_.empty()) start_seconds_ = check_seconds_ = seconds;
+  const double elapsed_seconds = seconds - std::exchange(check_seconds_, seconds);
+  update_groups(members, elapsed_seconds);
+  std::vector<double> busy_fractions;
+  for (const PacedMember& member : members) busy_fractions.push_back(member.cpu_busy_fraction);
+  const double min_busy_fraction =
+      std::max(kMinSaturatedCpuFraction, kMinSaturatedCpuFactor * find_median(std::move(busy_fractions)));
+  const double reference_rate = get_reference_rate(planned_seconds);
+  for (const PacedMember& member : members) {
+    Member& state = members_[member.member_index];
+    const Group& group = groups_.at(member.group_index);
+    state.group_index = member.group_index;
+    const bool is_saturated = member.cpu_busy_fraction >= min_busy_fraction;
+    if (is_saturated) state.saturated_seconds += elapsed_seconds;
+    const bool is_pacing =
+        is_saturated && reference_rate > 0 && member.output_record_count < member.planned_record_count;
+    const double lost_fraction = is_pacing ? 1 - group.rate.get_rate() / reference_rate - kGroupRateNoiseFraction : 0;
+    state.lost_seconds += elapsed_seconds * (lost_fraction - get_takeover_fraction(group.member_count));
+    state.observed_seconds += elapsed_seconds;
+    if (state.lost_seconds <= 0) state.lost_seconds = state.observed_seconds = 0;
+  }
+}
+
+void PacingDetector::update_groups(std::span<const PacedMember> members, double elapsed_seconds) {
+  std::map<std::uint32_t, Group> groups;
+  for (const PacedMember& member : members) {
+    Group& group = groups[member.group_index];
+    ++group.member_count;
+    group.output_record_count += member.output_record_count;
+    group.planned_record_count += member.planned_record_count;
+  }
+  for (auto& [index, group] : groups) {
+    const auto previous = groups_.find(index);
+    if (previous == groups_.end()) continue;
+    group.rate = previous->second.rate;
+    // The sum falls when a member leaves.
+    const double record_count = std::max(0.0, group.output_record_count - previous->second.output_record_count);
+    group.rate.add_sample(record_count / group.member_count, elapsed_seconds);
+  }
+  groups_ = std::move(groups);
+}
+
+// Returns the rate of the fastest group, or the planned one if there is no other group.
+double PacingDetector::get_reference_rate(double planned_seconds) const {
+  if (groups_.size() == 1) {
+    const Group& group = groups_.begin()->second;
+    const bool has_plan = planned_seconds > 0 && group.output_record_count > 0;
+    return has_plan ? group.planned_record_count / group.member_count / planned_seconds : 0;
+  }
+  double rate = 0;
+  for (const auto& [index, group] : groups_) rate = std::max(rate, group.rate.get_rate());
+  return rate;
+}
+
+std::vector<std::uint32_t> PacingDetector::find_pacing_members(double change_seconds) const {
+  std::vector<std::uint32_t> indexes;
+  bool is_change_faster = false;
+  for (const auto& [index, member] : members_) {
+    const auto entry = groups_.find(member.group_index);
+    if (member.lost_seconds < kMinPacingLostSeconds || entry == groups_.end()) continue;
+    indexes.push_back(index);
+    const Group& group = entry->second;
+    const double remaining_seconds =
+        (check_seconds_ - start_seconds_) * (group.planned_record_count / std::max(1.0, group.output_record_count) - 1);
+    // Most episodes end by themselves, so one must first have cost as much as the change would.
+    is_change_faster |=
+        member.lost_seconds >= change_seconds &&
+        remaining_seconds * member.lost_seconds / member.observed_seconds >= get_min_gain_seconds(change_seconds);
+  }
+  return is_change_faster ? indexes : std::vector<std::uint32_t>();
+}
+
+std::vector<std::uint32_t> PacingDetector::predict_pacing_members() const {
+  std::vector<std::uint32_t> indexes;
+  for (const auto& [index, member] : members_) {
+    const auto group = groups_.find(member.group_index);
+    if (member.saturated_seconds < kMinSaturatedSeconds || group == groups_.end()) continue;
+    const double saturated_fraction = member.saturated_seconds / (check_seconds_ - start_seconds_);
+    if (kExpectedPacingFraction * saturated_fraction > get_takeover_fraction(group->second.member_count))
+      indexes.push_back(index);
+  }
+  return indexes;
+}
+
+}  // namespace pipesort::coordinator
