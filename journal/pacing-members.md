@@ -30,3 +30,9 @@ what the others would need for its range. The round ends once that has reached t
 of the round would lose twice as much again. Every member with a charge then loses its range, so one change serves several.
 A round that ends for another reason applies the charges for free, and so does the end of the distribution for members that
 were saturated for a fifth of it.
+
+## The gain
+
+One run each, side by side, with emulated disks: `bench/scenario_benchmark.py --nodes 24 --input-mb 200 --memory-mb 120
+--disk-mb 1.393 --sort-options "--key 0:10 --exchange grouped" --fault slow-cpu:cores=0.05@75`. The sort took **175 s instead
+of 192**; 150 were predicted without the fault. With half that quota, the older rule removes the member, and 32 workers took 179 s.
