@@ -23,6 +23,30 @@ struct GroupMerges {
   bool needs_next_round = false;
 };
 
+std::vector<PacedMember> list_paced_members(const pb::RoundPlan& plan, const RoundMembers& members,
+                                            const WorkerMap& workers) {
+  std::vector<PacedMember> paced_members;
+  for (int index = 0; index < plan.members_size(); ++index) {
+    const auto worker = workers.find(members.get_name(index));
+    if (!members.is_active(index) || !plan.members(index).has_group_index() || worker == workers.end()) continue;
+    const bool is_merge = plan.kind() == pb::merge_round;
+    paced_members.push_back(
+        {.member_index = static_cast<std::uint32_t>(index),
+         .group_index = plan.members(index).group_index(),
+         .cpu_busy_fraction = worker->second.load.get_means(WorkerLoad::kCpu).busy_fraction,
+         .output_record_count = static_cast<double>(members.get_progress(index).output_record_count()),
+         .planned_record_count = is_merge ? static_cast<double>(plan.reread().ranges(index).record_count()) : 0});
+  }
+  return paced_members;
+}
+
+bool is_scan_mostly_complete(const RoundMembers& members) {
+  std::uint32_t complete_count = 0;
+  for (std::uint32_t index = 0; index < members.get_count(); ++index)
+    complete_count += members.get_progress(index).is_scan_complete() ? 1 : 0;
+  return 2 * complete_count > members.get_count();
+}
+
 }  // namespace
 
 RoundBalancer::RoundBalancer(ResumableJobContext& context, const SortParameters& parameters, pb::SortProgress& progress,
@@ -44,8 +68,10 @@ bool RoundBalancer::check_balance() {
   if (!slowdown_detector_) set_capacities({});
   const bool may_end_round = !plan_.is_truncated() && progress_.balanced_round_count() < kMaxBalancedRoundCount;
   const bool has_slower_disks = check_disks(may_end_round);
+  const bool has_pacing_members = check_pacing(may_end_round && !has_slower_disks && !faults_.has_faulty_members());
   if (plan_.is_truncated()) return check_truncated_merges();
-  if (!may_end_round || faults_.has_faulty_members() || (!has_slower_disks && !check_tail() && !check_joins()))
+  if (!may_end_round || faults_.has_faulty_members() ||
+      (!has_slower_disks && !has_pacing_members && !check_tail() && !check_joins()))
     return false;
   progress_.set_balanced_round_count(progress_.balanced_round_count() + 1);
   return true;
@@ -68,6 +94,32 @@ bool RoundBalancer::check_disks(bool may_end_round) {
   if (plan_.kind() == pb::merge_round && parameters_.partition_control.is_active()) return false;
   context_.add_event("work_rebalanced", fmt::format("worker {} gets less work: {}", members_.get_name(index), reason));
   return true;
+}
+
+// A round that ends anyway decides without the cost of a change.
+bool RoundBalancer::check_pacing(bool may_end_round) {
+  if (!pacing_detector_ || plan_.kind() == pb::direct_round || parameters_.partition_control.is_active()) return false;
+  pacing_detector_->add_members(list_paced_members(plan_, members_, context_.get_workers()), context_.get_seconds(),
+                                plan_.predicted_merge_seconds());
+  std::vector<std::uint32_t> indexes;
+  if (plan_.kind() == pb::distribution_round) {
+    if (!plan_.is_truncated() && !is_scan_mostly_complete(members_)) return false;
+    indexes = pacing_detector_->predict_pacing_members();
+  } else if (plan_.is_truncated()) {
+    indexes = pacing_detector_->find_pacing_members(/*change_seconds=*/0);
+  } else {
+    indexes = pacing_detector_->find_pacing_members(plan::predict_round_change_seconds(members_.get_count()));
+    if (!may_end_round || indexes.empty()) return false;
+  }
+  pacing_detector_.reset();
+  for (const std::uint32_t index : indexes) {
+    pb::WorkerFaults& faults = (*progress_.mutable_worker_faults())[members_.get_name(index)];
+    if (faults.has_merged_late()) continue;
+    faults.set_has_merged_late(true);
+    context_.add_event("member_saturated", fmt::format("worker {} gets no further range: its processor is saturated",
+                                                       members_.get_name(index)));
+  }
+  return plan_.kind() == pb::merge_round;
 }
 
 bool RoundBalancer::check_tail() {
