@@ -114,6 +114,23 @@ record::SortKeyFormat make_output_format(const FileSortOptions& options) {
   return {options.filter->get_output_schema().record_size(), options.filter->project_key()};
 }
 
+// Runs the first pass, and then closes `kept_counts`. On tmpfs, preallocating the output takes a third of the whole
+// sort's time, so `preallocate` runs beside it.
+record::FilterTally scan_input(FileScanner& scanner, BlockingQueue<std::uint64_t>& kept_counts,
+                               const std::function<void(const std::stop_token&)>& preallocate,
+                               const std::stop_token& stop) {
+  record::FilterTally tally;
+  ThreadGroup threads(stop);
+  threads.spawn("preallocate", preallocate);
+  threads.spawn("scan", [&](const std::stop_token& thread_stop) {
+    tally = scanner.scan(thread_stop);
+    kept_counts.close();
+  });
+  threads.join();
+  tally.prove_conservation();
+  return tally;
+}
+
 // Runs the second pass, and proves its output against the `tally` of the first.
 FileSortResult merge_output(RunStore& store, FileScanner& scanner, OutputSink& output, const FileSortOptions& options,
                             const record::FilterTally& tally, const std::stop_token& stop) {
@@ -200,23 +217,16 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
       input, format, file_disk, buffers, arena, store);
 
   OutputSink* output = nullptr;
-  record::FilterTally tally;
-  ThreadGroup first_pass(stop);
-  // On tmpfs, preallocating the output takes a third of the whole sort's time.
-  if (has_record_count || filter != nullptr) {
-    first_pass.spawn("preallocate", [&](const std::stop_token& thread_stop) {
-      output = create_output(record_count);
-      while (const std::optional<std::uint64_t> count = kept_counts.pop(thread_stop)) {
-        if (output_file) output_file->reserve_records(*count);
-      }
-    });
-  }
-  first_pass.spawn("scan", [&](const std::stop_token& thread_stop) {
-    tally = scanner.scan(thread_stop);
-    kept_counts.close();
-  });
-  first_pass.join();
-  tally.prove_conservation();
+  const record::FilterTally tally = scan_input(
+      scanner, kept_counts,
+      [&](const std::stop_token& thread_stop) {
+        if (!has_record_count && filter == nullptr) return;
+        output = create_output(record_count);
+        while (const std::optional<std::uint64_t> count = kept_counts.pop(thread_stop)) {
+          if (output_file) output_file->reserve_records(*count);
+        }
+      },
+      stop);
   const record::UnmatchedKeys unmatched_keys =
       filter != nullptr ? filter->check_omitted_keys() : record::UnmatchedKeys();
   if (output == nullptr) {

@@ -11,8 +11,9 @@ namespace {
 constexpr std::size_t kProcessOverheadBytes = 20 * kMiB;
 constexpr std::size_t kMinBatchBytes = 64 * kKiB;
 constexpr std::size_t kMaxBatchBytes = 16 * kMiB;
-// Chunks and stripes of this size are still in the CPU cache when the next stage takes them.
-constexpr std::size_t kCachedChunkBytes = kMiB;
+// Smaller chunks and stripes cost more in wake-ups than they gain in the CPU cache.
+constexpr std::size_t kResidentChunkBytes = 4 * kMiB;
+constexpr std::size_t kFilteredChunkBytes = 2 * kMiB;
 constexpr std::size_t kMemoryBytesPerHugePageThread = 200 * kMiB;
 constexpr std::size_t kMaxHugePageThreadCount = 4;
 // The heap holds about 150 bytes for each page of the run store.
@@ -90,8 +91,8 @@ MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyForm
   const std::size_t huge_page_thread_count =
       uses_huge_pages ? std::min(options.memory_bytes / kMemoryBytesPerHugePageThread, kMaxHugePageThreadCount) : 0;
   const bool has_filter = options.filter != nullptr;
-  MemoryPlan plan =
-      divide_memory(options, format, has_filter ? 0 : record_count, kCachedChunkBytes, huge_page_thread_count);
+  MemoryPlan plan = divide_memory(options, format, has_filter ? 0 : record_count,
+                                  has_filter ? kFilteredChunkBytes : kResidentChunkBytes, huge_page_thread_count);
   if (record_count > 0 && max_bytes < plan.store.memory_bytes) {
     // The store does not compress what is known to fit in its memory.
     plan.store.expected_bytes = max_bytes;

@@ -53,11 +53,11 @@ class MergeSlice : public SliceRecords {
   // The previous pages must have been released.
   void assign_records(SliceRecords records) { SliceRecords::operator=(std::move(records)); }
 
-  // Replaces the slice by one of the sealed `buckets`.
-  void assign_bucket(const ResidentBuckets& buckets, std::size_t bucket_index) {
+  // Replaces the slice by some of the sealed `buckets`.
+  void assign_buckets(const ResidentBuckets& buckets, const ResidentBuckets::Group& group) {
     raw_ranges_.clear();
-    buckets.list_records(bucket_index, raw_ranges_);
-    record_count_ = buckets.get_record_count(bucket_index);
+    buckets.list_records(group, raw_ranges_);
+    record_count_ = group.record_count;
   }
 
   // Returns the records in order. They are valid until release_pages() or the next cut. Throws ProofError if two have

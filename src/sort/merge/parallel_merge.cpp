@@ -63,10 +63,11 @@ std::optional<MergeLimit> ParallelMerge::merge_buckets(const ResidentBuckets& bu
     throw_if_cancelled(threads.get_stop_token());
     MutexLock lock(cut_mutex_);
     if (bucket_count == buckets.get_bucket_count() || interruption_.stop_requested()) return std::nullopt;
-    const std::size_t index = bucket_count++;
-    const SlicePosition position = advance_position(buckets.get_record_count(index));
+    const ResidentBuckets::Group group = buckets.choose_group(bucket_count);
+    bucket_count = group.end_index;
+    const SlicePosition position = advance_position(group.record_count);
     lock.unlock();
-    slice.assign_bucket(buckets, index);
+    slice.assign_buckets(buckets, group);
     return position;
   });
   if (bucket_count == buckets.get_bucket_count()) return MergeLimit::make_infinite(context_.format);

@@ -41,7 +41,7 @@ class ParallelMerge {
   // not risen. Then the runs are discarded, and only finish_range() may follow.
   std::optional<MergeLimit> merge_below(const MergeLimit& limit, const std::stop_token& stop);
 
-  // Moves all records of the sealed `buckets` to the output, each bucket as one slice. Returns as merge_below() does.
+  // Moves all records of the sealed `buckets` to the output. Returns as merge_below() does.
   std::optional<MergeLimit> merge_buckets(const ResidentBuckets& buckets, const std::stop_token& stop);
 
   // Submits the last stripe of the range. `limit` is the highest that the merge has reached.

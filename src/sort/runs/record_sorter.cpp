@@ -11,6 +11,8 @@ namespace {
 
 constexpr int kWindowBitCount = 128;
 constexpr int kMaxWordSkippedBitCount = 36;
+// A byte of digits tells only ten values apart, so the rest of the word would leave many ties.
+constexpr int kMaxTextSkippedBitCount = 20;
 constexpr std::size_t kMaxComparisonSortCount = 4;
 constexpr std::size_t kPrefixSampleCount = 16;
 // In records. They cover the latency of a load from DRAM.
@@ -96,7 +98,9 @@ int RecordSorter::estimate_common_bit_count(const Group& group) const {
 int RecordSorter::encode_entries(const Group& group, int skipped_bit_count) {
   const record::KeyField field = format_.get_fields().front();
   const std::size_t depth = group.depth;
-  if (depth + sizeof(std::uint64_t) > field.get_word_length() || skipped_bit_count > kMaxWordSkippedBitCount) {
+  const bool may_be_text = field.get_plain_length() > depth + sizeof(std::uint64_t);
+  const int max_skipped_bit_count = may_be_text ? kMaxTextSkippedBitCount : kMaxWordSkippedBitCount;
+  if (depth + sizeof(std::uint64_t) > field.get_word_length() || skipped_bit_count > max_skipped_bit_count) {
     return encode_windows(group.entries, skipped_bit_count,
                           [this, depth](const std::byte* record) { return format_.load_tagged_window(record, depth); });
   }

@@ -18,7 +18,7 @@ constexpr std::size_t kMinBucketCount = 8;
 // The sort of longer records costs little beside their copies.
 constexpr std::size_t kMinFragmentRecordCount = 8;
 constexpr std::size_t kSamplesPerBucket = 32;
-// With that sample, about one in 10^11 buckets is this much larger than the average by chance.
+// With that sample, practically no bucket is this much larger than the average by chance.
 constexpr double kBucketSizeMargin = 2.7;
 // The expected record count is an estimate.
 constexpr double kCapacityMargin = 1.02;
@@ -153,14 +153,14 @@ void ResidentBuckets::use_idle_lane(MutexLock& lock,
   std::unique_ptr<BucketLane> lane = std::move(idle_lanes_.back());
   idle_lanes_.pop_back();
   ++busy_lane_count_;
-  lock.unlock();
   std::exception_ptr error;
-  try {
-    function(lane);
-  } catch (...) {
-    error = std::current_exception();
-  }
-  lock.lock();
+  run_unlocked(lock, [&] {
+    try {
+      function(lane);
+    } catch (...) {
+      error = std::current_exception();
+    }
+  });
   --busy_lane_count_;
   lane_returned_.notify_all();
   if (error) {
@@ -204,8 +204,18 @@ bool ResidentBuckets::try_seal(const std::stop_token& stop) {
   return true;
 }
 
-void ResidentBuckets::list_records(std::size_t bucket_index, std::vector<Bytes>& ranges) const {
-  for (const std::unique_ptr<BucketLane>& lane : sealed_lanes_) lane->list_records(bucket_index, ranges);
+ResidentBuckets::Group ResidentBuckets::choose_group(std::size_t first_index) const {
+  const std::uint64_t planned_count = context_.expected_record_count / planned_bucket_count_;
+  Group group{first_index, first_index + 1, record_counts_[first_index]};
+  while (group.end_index < get_bucket_count() && group.record_count + record_counts_[group.end_index] <= planned_count)
+    group.record_count += record_counts_[group.end_index++];
+  return group;
+}
+
+void ResidentBuckets::list_records(const Group& group, std::vector<Bytes>& ranges) const {
+  for (const std::unique_ptr<BucketLane>& lane : sealed_lanes_) {
+    for (std::size_t index = group.first_index; index < group.end_index; ++index) lane->list_records(index, ranges);
+  }
 }
 
 }  // namespace pipesort::sort

@@ -19,6 +19,13 @@ namespace pipesort::sort {
 // pool, the buckets are *closed*, and drain() turns their records back into batches. Thread-safe.
 class ResidentBuckets {
  public:
+  // Consecutive buckets, which are sorted together.
+  struct Group {
+    std::size_t first_index = 0;
+    std::size_t end_index = 0;
+    std::size_t record_count = 0;
+  };
+
   // The buckets are closed from the start unless `is_enabled` holds and the expected records fit. `context` must
   // outlive the object. Nothing else may take pages of its pool before drain() or try_seal().
   ResidentBuckets(const SortContext& context, bool is_enabled);
@@ -47,9 +54,11 @@ class ResidentBuckets {
   std::size_t get_bucket_count() const { return lower_bounds_.size(); }
   // Returns a prefix of a sort key that divides no key. That of the first bucket is empty.
   const std::string& get_lower_bound(std::size_t bucket_index) const { return lower_bounds_[bucket_index]; }
-  std::size_t get_record_count(std::size_t bucket_index) const { return record_counts_[bucket_index]; }
-  // Appends the bucket's tagged records, in no order and at most StoreGeometry::max_slice_record_count, to `ranges`.
-  void list_records(std::size_t bucket_index, std::vector<Bytes>& ranges) const;
+  // Returns the bucket at `first_index`, with the next ones if there are far fewer records than expected. It has at
+  // most StoreGeometry::max_slice_record_count records.
+  Group choose_group(std::size_t first_index) const;
+  // Appends the group's tagged records, in no order, to `ranges`.
+  void list_records(const Group& group, std::vector<Bytes>& ranges) const;
 
  private:
   enum class State : std::uint8_t { kUnsampled, kOpen, kClosed, kSealed };

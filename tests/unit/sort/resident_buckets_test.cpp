@@ -84,6 +84,14 @@ TEST_F(ResidentBucketsTest, SortsRandomFormatsStablyWithoutRuns) {
   }
 }
 
+TEST_F(ResidentBucketsTest, SortsFarFewerRecordsThanExpected) {
+  draw_input(8000);
+  open_bucket_store();
+  add_records(tagged_);
+  EXPECT_TRUE(is_distributing());
+  merge_and_compare(records_);
+}
+
 TEST_F(ResidentBucketsTest, TakesSinglePagesOnlyAfterTheFirstBatch) {
   draw_input();
   open_bucket_store();
