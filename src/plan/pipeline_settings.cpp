@@ -68,6 +68,7 @@ constexpr double kMergeRate = 700e6;
 constexpr double kDecodingMergeRate = 200e6;
 // Of all disks together. It occupies more than eight threads.
 constexpr double kMinCpuLimitedRate = 4e9;
+constexpr std::size_t kMaxResidentBatchRecordCount = 400'000;
 // At higher ratios, more threads would only take memory.
 constexpr double kMaxThreadCompressionRatio = 4;
 
@@ -163,6 +164,10 @@ void add_slice_stripes(std::size_t arena_bytes, const RoundShape& shape, Pipelin
       settings.merge_thread_count * slice_record_count * shape.record_size / settings.stripe_buffer_bytes;
 }
 
+bool fits_in_memory(const RoundShape& shape, std::size_t arena_bytes) {
+  return shape.get_range_bytes() / shape.record_size * (shape.record_size + record::kOrdinalSize) < arena_bytes;
+}
+
 // Every sort thread has a batch and a quarter as much heap, and one more batch is being received. With rereading, each
 // batch of the range also wastes a page of the run store. The sum is smallest where the two are equal.
 std::size_t choose_batch_bytes(std::size_t arena_bytes, std::size_t sort_thread_count, const RoundShape& shape) {
@@ -172,7 +177,11 @@ std::size_t choose_batch_bytes(std::size_t arena_bytes, std::size_t sort_thread_
   const auto balanced_bytes =
       static_cast<std::size_t>(std::sqrt(kTypicalRangeToMemoryRatio * static_cast<double>(arena_bytes) * page_size /
                                          (1.25 * static_cast<double>(sort_thread_count) + 1)));
-  return std::clamp(std::min(arena_bytes / 64, shape.may_reread ? balanced_bytes : SIZE_MAX),
+  // Long runs of short records gain nothing in memory, and their heap would displace the buckets.
+  const std::size_t resident_bytes = fits_in_memory(shape, arena_bytes)
+                                         ? kMaxResidentBatchRecordCount * (shape.record_size + record::kOrdinalSize)
+                                         : SIZE_MAX;
+  return std::clamp(std::min({arena_bytes / 64, shape.may_reread ? balanced_bytes : SIZE_MAX, resident_bytes}),
                     shape.reserve_bytes > 0 ? kExchangeBatchBytes : kMiB, 32 * kMiB);
 }
 
@@ -226,8 +235,8 @@ void choose_threads(const pb::NodeHardware& hardware, const DiskSummary& disks, 
   const bool is_compressed = shape.compression_ratio >= record::kMinPageRatio;
   const double partition_rate = is_compressed ? kCompressingPartitionRate : kPartitionRate;
   const double sort_rate = is_compressed ? kCompressingSortRate : kSortRate;
-  // Each further thread takes memory from retained runs, which matters little if the disks outrun the threads.
-  const bool is_cpu_limited = disks.total_rate > kMinCpuLimitedRate;
+  // Each further thread takes memory from retained runs. Beyond the memory, the cutting of slices limits the merge.
+  const bool is_cpu_limited = disks.total_rate > kMinCpuLimitedRate && fits_in_memory(shape, arena_bytes);
   const std::size_t max_thread_count =
       std::min<std::size_t>(hardware.thread_count(), arena_bytes / ((is_cpu_limited ? 48 : 64) * kMiB));
   // Partition threads also put the member's own records into buckets, and merge threads then do most of the sorting.

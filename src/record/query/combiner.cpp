@@ -1,14 +1,30 @@
 #include "record/query/combiner.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <array>
 #include <utility>
+
+#include "util/concurrency/memory_arena.h"
 
 namespace pipesort::record {
 namespace {
 
 constexpr std::size_t kFlushBatchBytes = 32 * kKiB;
+constexpr std::size_t kTablePrefetchDistance = 12;
 constexpr std::size_t kMaxCombinerCapacity = std::size_t{1} << 30;
+
+// The vector loads of memcmp() reach into the next entry, whose cache line has not been prefetched.
+bool are_keys_equal(const std::byte* left, const std::byte* right, std::size_t length) {
+  constexpr std::size_t kWordSize = sizeof(std::uint64_t);
+  if (length < kWordSize) return std::equal(left, left + length, right, std::equal_to());
+  for (std::size_t offset = 0; offset < length; offset += kWordSize) {
+    const std::size_t start = std::min(offset, length - kWordSize);
+    if (std::memcmp(left + start, right + start, kWordSize) != 0) return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -19,6 +35,10 @@ Combiner::Combiner(const Aggregation& aggregation, std::size_t memory_bytes)
       entry_limb_count_(count_entry_limbs(aggregation)),
       capacity_(get_capacity(aggregation, memory_bytes)) {
   entries_.reserve(capacity_ * entry_limb_count_);
+  // With small pages, most accesses to a large table miss the TLB.
+  const MutableBytes pages =
+      get_whole_pages(std::as_writable_bytes(std::span(entries_.data(), entries_.capacity())), 2 * kMiB);
+  madvise(pages.data(), pages.size(), MADV_HUGEPAGE);
 }
 
 std::size_t Combiner::count_entry_limbs(const Aggregation& aggregation) {
@@ -36,7 +56,16 @@ std::size_t Combiner::get_capacity(const Aggregation& aggregation, std::size_t m
   return capacity;
 }
 
-// A large table exceeds the CPU's caches, so the slots and then the entries of the whole batch are prefetched.
+// A large table exceeds the CPU's caches. The CPU would drop most of a burst of prefetches, so each record has its own.
+[[gnu::always_inline]] inline void Combiner::prefetch_table(std::size_t record_index) {
+  const auto get_slot = [&](std::size_t distance) {
+    return &slots_[hashes_[std::min(record_index + distance, hashes_.size() - 1)] & (slots_.size() - 1)];
+  };
+  __builtin_prefetch(get_slot(2 * kTablePrefetchDistance));
+  const Limb* const entry = get_entry(std::max(1U, get_slot(kTablePrefetchDistance)->entry_number));
+  __builtin_prefetch(entry);
+  __builtin_prefetch(entry + entry_limb_count_ - 1);
+}
 Tally Combiner::add_records(Bytes records, std::span<const std::uint64_t> ordinals, const TaggedRecordSink& sink) {
   if (ordinals.empty()) return {};
   const std::size_t record_size = records.size() / ordinals.size();
@@ -47,16 +76,11 @@ Tally Combiner::add_records(Bytes records, std::span<const std::uint64_t> ordina
   }
   for (std::size_t index = 0; index < ordinals.size(); ++index) {
     hashes_[index] = aggregation_.hash_key(&keys_[index * key_length_]);
-    __builtin_prefetch(&slots_[hashes_[index] & (slots_.size() - 1)]);
-  }
-  for (const std::uint64_t hash : hashes_) {
-    const Limb* const entry = get_entry(std::max(1U, slots_[hash & (slots_.size() - 1)].entry_number));
-    __builtin_prefetch(entry);
-    __builtin_prefetch(entry + entry_limb_count_ - 1);
   }
   Tally tally;
   std::array<Limb, Aggregation::kMaxLimbCount> values;
   for (std::size_t index = 0; index < ordinals.size(); ++index) {
+    prefetch_table(index);
     aggregation_.read_input_values(&records[index * record_size], ordinals[index], values.data());
     tally.checksum += aggregation_.compute_weight(hashes_[index], values.data());
     tally.ordinal_hash += hashes_[index];
@@ -71,7 +95,7 @@ Combiner::Slot& Combiner::find_slot(const std::byte* key, std::uint32_t hash) {
     Slot& slot = slots_[index & (slots_.size() - 1)];
     if (slot.entry_number == 0) return slot;
     const auto* tag = reinterpret_cast<const std::byte*>(get_entry(slot.entry_number) + limb_count_);
-    if (slot.hash == hash && std::memcmp(tag + kOrdinalSize, key, key_length_) == 0) return slot;
+    if (slot.hash == hash && are_keys_equal(tag + kOrdinalSize, key, key_length_)) return slot;
   }
 }
 

@@ -41,6 +41,7 @@ class Combiner {
   Slot& find_slot(const std::byte* key, std::uint32_t hash);
   void add_values(const std::byte* key, std::uint32_t hash, std::uint64_t ordinal, const Limb* values);
   void double_slots();
+  void prefetch_table(std::size_t record_index);
   Limb* get_entry(std::uint32_t number) { return entries_.data() + (number - 1) * entry_limb_count_; }
 
   const Aggregation& aggregation_;
