@@ -50,7 +50,11 @@ void run_probe_task(TaskRun& run, const std::stop_token& stop) {
   const WorkerContext& context = run.get_context();
   const pb::ProbeTask& task = run.get_spec().probe();
   pb::DatasetTaskResult result;
-  if (task.peer_address().empty()) {
+  if (!task.check_addresses().empty()) {
+    const std::vector<std::string> addresses(task.check_addresses().begin(), task.check_addresses().end());
+    result.mutable_probe()->set_bytes_per_second(
+        net::check_link_rate(*context.storage.transport, addresses, task.sufficient_bytes_per_second(), stop));
+  } else if (task.peer_address().empty()) {
     *result.mutable_probe() =
         probe_processor(std::clamp(task.thread_count(), 1U, context.hardware.thread_count()), stop);
   } else {

@@ -1,11 +1,14 @@
 """A worker whose link is slow is named, left out, remembered and taken back."""
 
+import time
+
 import pytest
 
 from harness.waiting import wait_until
 
 DISK_BANDWIDTH = "2MB/s"
 LINK_BANDWIDTH = "20MB/s"
+LINK_POLL_TIMEOUT_SECONDS = 1
 
 
 def start_cluster_with_slow_link(start_cluster, *protection):
@@ -42,6 +45,26 @@ def test_slow_link_is_left_out_remembered_and_taken_back(start_cluster, protecti
     assert "worker-1" in list_receivers(cluster.run_json("sort", "input", "third", *protection))
     for name in ("first", "second", "third"):
         cluster.run("verify", name, "--input", "input")
+
+
+@pytest.mark.parametrize("exchange", ["direct", "grouped"])
+def test_long_sort_avoids_a_slow_link_from_its_first_round(start_cluster, exchange):
+    cluster = start_cluster(nodes=6, disks=1, link_bandwidth=LINK_BANDWIDTH)
+    cluster.run("generate", "input", "--records", 1_800_000, "--parity")
+    cluster.throttle_workers("0.8MB/s")
+    # The workers measure their disks and links again.
+    cluster.stop()
+    cluster.start()
+    cluster.throttle_link(1, "100kB/s")
+    time.sleep(LINK_POLL_TIMEOUT_SECONDS)
+    cluster.run("sort", "input", "output", "--exchange", exchange, "--job-id", "sort", "--detach")
+    status = cluster.wait_for_status("sort", lambda status: "input_rebuilt" in status["counters"], "a round starts")
+    assert status["counters"]["slow_worker_avoided"] == 1
+    assert [name for name, node in cluster.list_nodes().items() if node["slowness"]] == ["worker-1"]
+    cluster.throttle_workers("1GB/s")
+    cluster.throttle_link(1, LINK_BANDWIDTH)
+    assert "member_slow" not in cluster.run_json("wait", "sort")["counters"]
+    cluster.run("verify", "output", "--input", "input")
 
 
 def test_status_names_the_slow_link_of_the_only_holder(start_cluster):

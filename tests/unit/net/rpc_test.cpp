@@ -265,6 +265,17 @@ using LinkTest = NetworkTest;
 // The bytes may be early by the link's queue time and one turn.
 constexpr double kMaxEarlySeconds = 0.013;
 
+TEST_F(LinkTest, CheckFailsForASlowSenderButNotForASlowPeer) {
+  constexpr double kSlowRate = 100e3;
+  constexpr double kSufficientRate = 10 * kSlowRate;
+  const std::unique_ptr<Transport> slow = create_transport({.link_bytes_per_second = kSlowRate});
+  const std::array<std::unique_ptr<Transport>, 2> peers = {create_transport(), create_transport()};
+  EXPECT_LT(check_link_rate(*slow, std::array{get_address(*peers[0]), get_address(*peers[1])}, kSufficientRate),
+            2 * kSlowRate);
+  EXPECT_GE(check_link_rate(*peers[0], std::array{get_address(*slow), get_address(*peers[1])}, kSufficientRate),
+            kSufficientRate);
+}
+
 TEST_F(LinkTest, CapsEachDirectionOfTheProcessAndBanksNoIdleTime) {
   constexpr double kRate = 10e6;
   const std::unique_ptr<Transport> limited = create_transport({.link_bytes_per_second = kRate});

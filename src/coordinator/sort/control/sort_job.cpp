@@ -81,6 +81,8 @@ void SortJob::handle_tick() {
         holders_.has_lost_holder(round_->get_members()))
       round_->end_early();
     handle_round_change();
+  } else if (link_check_.is_running()) {
+    link_check_.handle_tick();
   } else if (!commit_.is_running()) {
     choose_next_step();
   }
@@ -376,6 +378,9 @@ void SortJob::start_round() {
   }
   pb::RoundPlan plan;
   const SortAdmission admission = admit_round(plan);
+  if (progress_.round_count() == 0 &&
+      link_check_.try_start(list_receivers(plan, context_.get_workers()), admission.model))
+    return;
   std::unique_ptr<GroupedRound> groups = plan_groups(admission, plan);
   prescribe_ranges(plan);
   announce_round(plan);

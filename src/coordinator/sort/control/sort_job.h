@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "coordinator/sort/control/link_check.h"
 #include "coordinator/sort/control/round_controller.h"
 #include "coordinator/sort/control/sort_commit.h"
 #include "coordinator/sort/forecast/sort_forecast.h"
@@ -51,6 +52,7 @@ class SortJob final : public Job {
   bool is_admitted_;
   BucketHolders holders_{context_, parameters_, progress_};
   JobSample sample_;
+  LinkCheck link_check_{context_, [this] { choose_next_step(); }};
   bool has_ended_distribution_ = false;
   // At most one of these two runs.
   std::unique_ptr<RoundController> round_;
