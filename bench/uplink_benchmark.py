@@ -10,6 +10,7 @@ import json
 import random
 import statistics
 import subprocess
+from collections import Counter
 from pathlib import Path
 
 from benchmark_cluster import Document
@@ -37,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--held-pages", type=int, default=64)
     parser.add_argument("--mtu", type=int, default=9000)
     parser.add_argument("--queue-ms", type=float, default=20, help="the longest wait in a link's queue")
+    parser.add_argument("--sender-queue-kb", type=int, default=0, help="a queue for each member and other rack")
     parser.add_argument("--seed", type=int, default=1, help="of the first run")
     parser.add_argument("--runs", type=int, default=1, help="number of consecutive seeds")
     parser.add_argument("--binary", type=Path, action="append", help="an exchange_benchmark; repeat it to alternate")
@@ -48,6 +50,16 @@ def compute_uplink_seconds(inputs: list[int], arguments: argparse.Namespace) -> 
     rack_bytes = [sum(inputs[index::rack_count]) for index in range(rack_count)]
     crossing_bytes = max(max(rack_bytes) * (rack_count - 1), sum(inputs) - min(rack_bytes)) / rack_count
     return float(crossing_bytes / (arguments.share_mb * 1e6 * arguments.members / rack_count))
+
+
+def count_uplink_traffic(rig: NetworkRig) -> Counter[str]:
+    """Returns the bytes that have left all racks, and the packets that the uplinks have dropped."""
+    counts: Counter[str] = Counter()
+    for router in rig.routers:
+        command = ["tc", "-n", router, "-s", "-j", "qdisc", "show", "dev", "uplink", "root"]
+        [queue] = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+        counts.update(bytes=queue["bytes"], drops=queue["drops"])
+    return counts
 
 
 def run_exchange(binary: Path, rig: NetworkRig, seed: int, arguments: argparse.Namespace) -> Document:
@@ -65,7 +77,9 @@ def run_exchange(binary: Path, rig: NetworkRig, seed: int, arguments: argparse.N
     command += ["--calibrated-bytes-per-second", arguments.share_mb * 1e6, "--page-size", arguments.page_size]
     command += ["--send-pages", arguments.send_pages, "--receive-pages", arguments.receive_pages]
     command += ["--held-pages", arguments.held_pages, "--slice-bytes", round(arguments.slice_mb * 1e6)]
+    first_counts = count_uplink_traffic(rig)
     output = subprocess.run([str(word) for word in command], check=True, stdout=subprocess.PIPE, text=True).stdout
+    counts = count_uplink_traffic(rig) - first_counts
     *log_lines, result_line = output.splitlines()
     result = json.loads(result_line)
     seconds = sorted(result["delivery_seconds"])
@@ -77,6 +91,8 @@ def run_exchange(binary: Path, rig: NetworkRig, seed: int, arguments: argparse.N
         "p90": seconds[len(seconds) * 9 // 10],
         "last": seconds[-1],
         "uplink_utilization": round(uplink_seconds / seconds[-1], 3),
+        "uplink_bytes_per_page_byte": round(counts["bytes"] / sum(inputs) / (1 - 1 / arguments.racks), 3),
+        "dropped_packet_count": counts["drops"],
         "warning_count": len(log_lines),
         "false_report_count": result["false_report_count"],
     }
@@ -86,11 +102,12 @@ def main() -> None:
     arguments = parse_arguments()
     binaries = arguments.binary or [Path(__file__).resolve().parents[1] / "build" / "exchange_benchmark"]
     share_rate = arguments.share_mb * 1e6
-    rig = NetworkRig(arguments.members, arguments.racks, arguments.mtu, arguments.queue_ms / 1000)
+    queue_seconds = arguments.queue_ms / 1000
+    rig = NetworkRig(arguments.members, arguments.racks, arguments.mtu, queue_seconds, arguments.sender_queue_kb * 1000)
     try:
         rig.create_namespaces()
-        for uplink in rig.uplinks:
-            rig.limit_link(uplink, share_rate * arguments.members / arguments.racks)
+        for rack_index in range(arguments.racks):
+            rig.limit_uplink(rack_index, share_rate * arguments.members / arguments.racks)
         for index, link in enumerate(rig.links):
             rate = share_rate * (0.8 if index < arguments.slow_links else OVERSUBSCRIPTION)
             rig.limit_link(link, rate, 0.05 if index < arguments.lossy_links else 0)

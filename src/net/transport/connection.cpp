@@ -121,6 +121,10 @@ void Connection::send(OutgoingFrame frame) {
 void Connection::send_urgent(OutgoingFrame frame) {
   if (!handler_) return;
   writer_.add_urgent(std::move(frame));
+  if (flow_ && flow_->is_waiting() && !writer_.is_payload_next()) {
+    flow_->interrupt_wait();
+    post_step(&Connection::write_frames);
+  }
   if (reader_) start_writing();
 }
 
@@ -210,6 +214,8 @@ bool Connection::advance_handshake() {
   if (context_.uplink && context_.uplink->get_rack_id() != peer_rack_id_) {
     send_route_.uplink = &context_.uplink->get_send_link();
     receive_route_.uplink = &context_.uplink->get_receive_link();
+    const int descriptor = socket_.native_handle();
+    if (peer_rack_id_ != 0) flow_.emplace(context_.uplink->find_or_add_window(peer_rack_id_, descriptor), descriptor);
   }
   setup_.reset();
   reader_.emplace(get_payload_check(*stream_));
@@ -320,15 +326,28 @@ void Connection::write_frames(bool has_turn) {
   }
   is_waiting_for_send_link_ = allowance == 0;
   if (allowance == 0) return wait_for_link(*link, control_size != 0, &Connection::write_frames);
-  const std::size_t size = writer_.start_write(std::min(allowance, kMaxStepSize));
-  if (try_move_to_shard(size)) return post_step(&Connection::write_frames);
-  const auto result = run_transfer(send_route_, size, [&] { return writer_.write(*stream_, size); });
+  allowance = reserve_window(std::min(allowance, kMaxStepSize));
+  if (allowance == 0) return;
+  const std::size_t size = writer_.start_write(allowance);
+  const bool has_moved = try_move_to_shard(size);
+  const auto result =
+      has_moved ? std::nullopt : run_transfer(send_route_, size, [&] { return writer_.write(*stream_, size); });
+  if (flow_) flow_->finish_write();
+  if (has_moved) post_step(&Connection::write_frames);
   if (!result) return;
   writer_.finish_write();
   sent_byte_count_ += result->size;
   if (result->is_blocked) return wait_for_socket(tcp::socket::wait_write, &Connection::write_frames);
   is_writing_ = false;
   if (!writer_.is_empty()) start_writing();
+}
+
+// A write ends with its frame, so that a connection usually waits between two frames, where a control frame can pass.
+std::size_t Connection::reserve_window(std::size_t max_size) {
+  if (!flow_) return max_size;
+  const std::size_t size = std::min(max_size, writer_.get_remaining_frame_size());
+  if (!writer_.is_payload_next()) return size;
+  return flow_->reserve_bytes(size, writer_.is_frame_started(), [this] { post_step(&Connection::write_frames); });
 }
 
 // The link was charged when the stream accepted these bytes.
@@ -400,6 +419,7 @@ void Connection::release_resources() {
   transfer_mutex_.lock();
   transfer_mutex_.unlock();
   setup_.reset();
+  flow_.reset();
   reader_.reset();
   stream_.reset();
   writer_ = {};

@@ -144,6 +144,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void start_writing();
   void write_frames(bool has_turn);
+  // Returns the part of `max_size` that the rack's window allows. If that is zero, the next step is scheduled.
+  std::size_t reserve_window(std::size_t max_size);
   // Returns false if writing has to wait for the socket, or the connection is closed.
   bool flush_stream();
 
@@ -165,6 +167,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string peer_name_;
   asio::ip::tcp::socket socket_;
   std::optional<ByteStream> stream_;
+  // Present while the connection is open, if the peer is a worker of another rack.
+  std::optional<RackWindow::Flow> flow_;
   // Present until the connection is open.
   std::unique_ptr<Setup> setup_;
   // Present while the connection is open.

@@ -51,8 +51,7 @@ bool FrameWriter::has_payload() const {
 
 std::size_t FrameWriter::get_control_frame_size() const {
   if (is_empty() || offset_ != 0) return 0;
-  const OutgoingFrame& frame = started_frames_.empty() ? queued_frames_.front() : started_frames_.front();
-  return frame.has_payload() ? 0 : frame.get_size();
+  return is_payload_next() ? 0 : get_remaining_frame_size();
 }
 
 }  // namespace pipesort::net

@@ -33,8 +33,15 @@ class FrameWriter {
   bool has_payload() const;
   // Returns the size of the next frame if it has no payload and no byte of it is written, and otherwise zero.
   std::size_t get_control_frame_size() const;
+  bool is_frame_started() const { return offset_ != 0; }
+  // These two are about the first frame that is not completely written, which must exist.
+  bool is_payload_next() const { return get_next_frame().has_payload(); }
+  std::size_t get_remaining_frame_size() const { return get_next_frame().get_size() - offset_; }
 
  private:
+  const OutgoingFrame& get_next_frame() const {
+    return started_frames_.empty() ? queued_frames_.front() : started_frames_.front();
+  }
   // Lists, because an empty deque would take 0.6 KB per peer.
   std::list<OutgoingFrame> queued_frames_;
   std::list<OutgoingFrame> started_frames_;

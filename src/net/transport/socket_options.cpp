@@ -1,7 +1,9 @@
 #include "net/transport/socket_options.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -66,6 +68,21 @@ void set_socket_options(int descriptor, bool is_channel_client) {
   // Without this, the kernel would give up after 15 of those short timeouts.
   set_socket_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT,
                     is_channel_client ? kChannelAcknowledgementTimeoutMs : kDefaultAcknowledgementTimeoutMs);
+}
+
+// The current segment size is at most half of the peer's window, which is still small.
+PathProperties get_path_properties(int descriptor) {
+  constexpr std::uint32_t kMinSegmentSize = 536;
+
+  const tcp_info info = get_tcp_info(descriptor);
+  return {.segment_size = std::max(kMinSegmentSize, std::min(info.tcpi_advmss, info.tcpi_pmtu)),
+          .round_trip_time = std::chrono::microseconds(info.tcpi_rtt)};
+}
+
+std::size_t get_unacknowledged_bytes(int descriptor) {
+  int byte_count = 0;
+  ioctl(descriptor, SIOCOUTQ, &byte_count);
+  return byte_count;
 }
 
 void detect_half_open_connection(int descriptor) {

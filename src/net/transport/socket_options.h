@@ -1,8 +1,21 @@
 #pragma once
 
 #include <chrono>
+#include <cstddef>
 
 namespace pipesort::net {
+
+struct PathProperties {
+  // Positive.
+  std::size_t segment_size = 0;
+  std::chrono::microseconds round_trip_time{0};
+};
+
+// For a connection that has exchanged data.
+PathProperties get_path_properties(int descriptor);
+
+// Returns the bytes that the socket has accepted and the peer has not acknowledged.
+std::size_t get_unacknowledged_bytes(int descriptor);
 
 // Configures the connected TCP socket of a Connection. Throws UnavailableError.
 void set_socket_options(int descriptor, bool is_channel_client);

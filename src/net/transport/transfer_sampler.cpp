@@ -1,12 +1,13 @@
 #include "net/transport/transfer_sampler.h"
 
-#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
-#include <sys/ioctl.h>
+
 #include <sys/socket.h>
 
 #include <utility>
+
+#include "net/transport/socket_options.h"
 
 namespace pipesort::net {
 namespace {
@@ -18,7 +19,7 @@ constexpr std::uint32_t kDelayedSegmentCount = 2;
 constexpr std::uint32_t kAcknowledgementDelayMs = 50;
 // Grants and requests are smaller. They wait for the round trip, however fast the link is, so a worker that only
 // receives from many peers would seem to have a busy link that sends almost nothing.
-constexpr int kMinTransferBytes = 4096;
+constexpr std::size_t kMinTransferBytes = 4096;
 // A connection that has waited this long for retransmissions does not use the link. A healthy worker whose last
 // transfers are in backoff would otherwise seem to have a long queue and almost no rate.
 constexpr std::chrono::seconds kMinBackoffTime{1};
@@ -45,8 +46,7 @@ TransferSample TransferSampler::complete_sample(TransferSample sample, int descr
     sample.ended_stall = now - std::exchange(stall_start_time_, std::nullopt).value_or(now);
   }
   if (stall_start_time_ && now - *stall_start_time_ > kMinBackoffTime) return sample;
-  int pending_bytes = 0;
-  if (info.tcpi_unacked > 0) ioctl(descriptor, SIOCOUTQ, &pending_bytes);
+  const std::size_t pending_bytes = info.tcpi_unacked > 0 ? get_unacknowledged_bytes(descriptor) : 0;
   if (is_dead || pending_bytes < kMinTransferBytes) return sample;
   // No segment is in flight while the receiver's window is closed.
   sample.is_sending |= info.tcpi_unacked > kDelayedSegmentCount ||

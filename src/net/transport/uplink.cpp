@@ -15,10 +15,18 @@ constexpr std::chrono::seconds kMaxQueueTime{1};
 }  // namespace
 
 Uplink::Uplink(EventLoop& loop, std::string_view rack, const std::filesystem::path& state_file)
-    : rack_id_(std::max(1U, compute_crc32(std::as_bytes(std::span(rack))))),
+    : loop_(loop),
+      rack_id_(std::max(1U, compute_crc32(std::as_bytes(std::span(rack))))),
       state_(state_file.empty() ? std::make_shared<State>() : map_state(state_file)),
       send_link_(loop, /*bytes_per_second=*/0, &state_->send_busy_until),
       receive_link_(loop, /*bytes_per_second=*/0, &state_->receive_busy_until) {}
+
+RackWindow& Uplink::find_or_add_window(std::uint32_t rack_id, int descriptor) {
+  const PathProperties path = get_path_properties(descriptor);
+  RackWindow& window = windows_.try_emplace(rack_id, loop_, path).first->second;
+  window.add_path(path);
+  return window;
+}
 
 std::shared_ptr<Uplink::State> Uplink::map_state(const std::filesystem::path& state_file) {
   const FileDescriptor file = io::get_file_system().open(state_file, O_RDWR | O_CREAT, io::kPrivateFileMode);

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 
 #include "net/transport/link.h"
+#include "net/transport/rack_window.h"
 
 namespace pipesort::net {
 
@@ -21,6 +23,8 @@ class Uplink {
 
   Link& get_send_link() { return send_link_; }
   Link& get_receive_link() { return receive_link_; }
+  // `descriptor` is a socket that is connected to that rack.
+  RackWindow& find_or_add_window(std::uint32_t rack_id, int descriptor);
 
  private:
   struct State {
@@ -30,10 +34,13 @@ class Uplink {
 
   static std::shared_ptr<State> map_state(const std::filesystem::path& state_file);
 
+  EventLoop& loop_;
   const std::uint32_t rack_id_;
   const std::shared_ptr<State> state_;
   Link send_link_;
   Link receive_link_;
+  // By the ID of the other rack.
+  std::map<std::uint32_t, RackWindow> windows_;
 };
 
 }  // namespace pipesort::net

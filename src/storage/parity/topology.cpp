@@ -38,6 +38,18 @@ ParityTopology::ParityTopology(const pb::ParityPlan& plan, std::uint32_t layout_
     });
     if (count_accumulator_domains(ring) < kMinDomainCountForPartner) continue;
     for (const std::uint32_t index : ring) members_[index].partner_index = list_successors(index).front();
+    pair_accumulators(ring);
+  }
+}
+
+// A member sends no data to the accumulator whose partner it is, and sends Q to its own partner. If those two are the
+// same, it sends equally much to all members, and so to all racks. An odd ring ends with a cycle of three.
+void ParityTopology::pair_accumulators(Ring ring) {
+  std::erase_if(ring, [this](std::uint32_t index) { return !members_[index].is_accumulator; });
+  if (ring.size() <= kMinRingDomainCount || count_accumulator_domains(ring) < ring.size()) return;
+  for (std::size_t first = 0; first + 1 < ring.size(); first += 2) {
+    const std::size_t last = first + 3 == ring.size() ? first + 2 : first + 1;
+    members_[ring[last]].partner_index = ring[first];
   }
 }
 

@@ -57,6 +57,8 @@ class ParityTopology {
 
   using Ring = std::vector<std::uint32_t>;
 
+  // Changes the partners from each accumulator's successor to mutual ones, unless the ring is small or shares domains.
+  void pair_accumulators(Ring ring);
   std::size_t count_accumulator_domains(const Ring& ring) const;
   // Returns the members of its ring that follow a member and are accumulators in another domain.
   std::vector<std::uint32_t> list_successors(std::uint32_t member_index) const;

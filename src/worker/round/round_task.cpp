@@ -17,6 +17,10 @@
 namespace pipesort::worker {
 namespace {
 
+// A link that idles behind a full uplink must not earn unlimited grants, because their order makes the senders finish
+// together. But holders have unequal shares, and must catch up after a pause, or else some uplinks idle.
+double get_grant_rate_factor(const Round& round) { return round.spec.kind() == pb::distribution_round ? 1.5 : 1; }
+
 exchange::ExchangeOptions make_exchange_options(Round& round) {
   exchange::ExchangeOptions options{
       .round_id = round.spec.round_id(),
@@ -25,9 +29,8 @@ exchange::ExchangeOptions make_exchange_options(Round& round) {
       .receive_page_count = round.settings.receive_page_count,
       .held_page_count = round.settings.held_page_count,
       .failure_timeout = round.get_failure_timeout(),
-      // A link that idles behind a full uplink must not earn larger grants, which would only overflow the uplink's
-      // queue.
-      .link_bytes_per_second = round.get_network_bytes_per_second(),
+      .link_bytes_per_second = std::min(round.context.hardware.link_bytes_per_second(),
+                                        get_grant_rate_factor(round) * round.get_network_bytes_per_second()),
       .on_change = [&round](exchange::ExchangeStatus status) {
         for (std::vector<std::uint32_t>* indexes :
              {&status.unreachable_member_indexes, &status.page_loss_member_indexes, &status.stalled_member_indexes}) {

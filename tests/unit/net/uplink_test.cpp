@@ -51,6 +51,19 @@ TEST_F(UplinkTest, TrafficInsideTheRackDoesNotPassTheUplink) {
   EXPECT_THROW(send_mebibyte(*members[0], *create_transport(), 200ms), UnavailableError);
 }
 
+TEST_F(UplinkTest, PeerThatStopsReadingDoesNotBlockTheWindowOfItsRack) {
+  const std::unique_ptr<Transport> sender = create_rack_member(0);
+  const std::unique_ptr<Transport> slow_peer = create_transport({.rack = "other"});
+  const std::unique_ptr<Transport> fast_peer = create_transport({.rack = "other"});
+  slow_peer->set_link_rate(1000);
+  std::future<void> slow_call = std::async(std::launch::async, [&] { send_mebibyte(*sender, *slow_peer); });
+  ASSERT_TRUE(poll_until([&] { return sender->get_link_usage().bytes_sent > 128 * kKiB; }));
+  for (int count = 0; count < 4; ++count) send_mebibyte(*sender, *fast_peer);
+  EXPECT_EQ(slow_call.wait_for(0s), std::future_status::timeout);
+  slow_peer->set_link_rate(0);
+  slow_call.get();
+}
+
 TEST_F(UplinkTest, NewRatesApplyToATransferInProgress) {
   const std::unique_ptr<Transport> member = create_rack_member(10);
   member->set_link_rate(10);

@@ -59,7 +59,7 @@ bool LinkCheck::try_start(WorkerList receivers, const plan::SortPlan& model) {
     for (const auto& [peer, address] : measurement.worker_addresses()) probe.add_check_addresses(address);
     probe.set_sufficient_bytes_per_second(kSufficientRateFraction * needed_rate_);
     task_ids_[worker] =
-        context_.start_task(worker, std::move(spec), std::bind_front(&LinkCheck::handle_report, this, worker));
+        context_.start_task(worker, std::move(spec), nullptr, std::bind_front(&LinkCheck::handle_report, this, worker));
   }
   context_.set_phase("sample");
   return true;
