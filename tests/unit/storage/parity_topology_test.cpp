@@ -62,6 +62,27 @@ TEST(ParityTopologyTest, ParityTakesASeventhOfTheDataFromSixteenDomainsOn) {
   EXPECT_NEAR(get_parity_fraction(make_plan(std::vector<std::size_t>(5, 8), 4)), 2.0 / 3, 1e-9);
 }
 
+// Otherwise all members of one rack would send their surplus to the same other rack.
+TEST(ParityTopologyTest, MemberOfAFullRingSendsOneUnitOfEachRowToEveryOtherMember) {
+  const ParityTopology topology(make_plan(std::vector<std::size_t>(kMaxRingDomainCount, 1)), 0);
+  for (std::uint32_t index = 0; index < kMaxRingDomainCount; ++index) {
+    const std::vector<std::uint32_t> accumulator_indexes = topology.list_accumulators(index);
+    std::set receivers(accumulator_indexes.begin(), accumulator_indexes.end());
+    receivers.insert(topology.get_role(index).value_or(AccumulatorRole()).partner_index.value_or(index));
+    receivers.erase(index);
+    EXPECT_EQ(receivers.size(), kMaxRingDomainCount - 1);
+  }
+}
+
+TEST(ParityTopologyTest, EachMemberOfAnOddRingIsThePartnerOfOne) {
+  constexpr std::uint32_t kMemberCount = 15;
+  const ParityTopology topology(make_plan(std::vector<std::size_t>(kMemberCount, 1)), 0);
+  std::set<std::optional<std::uint32_t>> partner_indexes;
+  for (std::uint32_t index = 0; index < kMemberCount; ++index)
+    partner_indexes.insert(topology.get_role(index).value_or(AccumulatorRole()).partner_index);
+  EXPECT_EQ(partner_indexes.size(), kMemberCount);
+}
+
 TEST(ParityTopologyTest, TwoDomainsMirrorEachOther) {
   const ParityTopology topology(make_plan({1, 1}), 0);
   EXPECT_THAT(topology.list_accumulators(0), testing::ElementsAre(1));
