@@ -8,9 +8,6 @@
 namespace pipesort::net {
 namespace {
 
-const char* text = getenv(name);
-return text ? atof(text) : value;
-}
 // Beyond the path's own round trips. With a receiver's delayed acknowledgement, it stays below the 200 ms after which
 // TCP retransmits.
 constexpr Seconds kTargetQueueDelay{0.08};
