@@ -17,6 +17,7 @@ called the accumulator.
 - [exchange-choice](exchange-choice.md): When the planner uses merge groups.
 - [groups-instead-of-two-hops](groups-instead-of-two-hops.md): 1,000 workers with groups, and why the early spill stays.
 - [cost-of-a-loss](cost-of-a-loss.md): Encoding beside the merge, and repairing a running sort's input.
+- [input-repair-and-parity-space](input-repair-and-parity-space.md): Repair beside a sort without a reserve, parity on nearly full disks, and a compressed night.
 - [late-members](late-members.md): Slow, late and joining workers, and the ordinary night on one machine.
 - [check-of-recovery-rounds](check-of-recovery-rounds.md): An independent check of these two.
 - [time-breakdown-groups](time-breakdown-groups.md): Where the time of 50 workers with groups goes, with and without a loss.

@@ -59,6 +59,11 @@ bool is_only_one_rack_down(const WorkerMap& workers) {
          });
 }
 
+// A lost rack is one fault, so it predicts a further one no more than a lost worker does.
+bool is_repair_worth_waiting_for(const JobRunner& sort, const std::vector<DatasetPin>& inputs) {
+  return !is_only_one_rack_down(sort.get_workers()) && outlasts_restoration(sort, inputs);
+}
+
 }  // namespace
 
 void InputRepairTrigger::handle_tick() {
@@ -119,9 +124,7 @@ std::vector<DatasetPin> InputRepairTrigger::select_due_inputs(const JobRunner& s
   };
   const bool is_loan_urgent = std::ranges::any_of(
       inputs, [&](const DatasetPin& input) { return needs_loan(input) && is_without_tolerance(input); });
-  // A lost rack is one fault, so it predicts a further one no more than a lost worker does.
-  if (!is_loan_urgent || is_only_one_rack_down(workers) || !outlasts_restoration(sort, inputs))
-    std::erase_if(inputs, needs_loan);
+  if (!is_loan_urgent || !is_repair_worth_waiting_for(sort, inputs)) std::erase_if(inputs, needs_loan);
   return inputs;
 }
 
@@ -140,7 +143,9 @@ void InputRepairTrigger::check_sort(JobRunner& sort) {
   if (repair == nullptr) repair = submit_repair(sort, select_due_inputs(sort, inputs));
   if (repair == nullptr || !is_urgent || !repair->is_waiting_for_budget()) return;
   interrupt_other_repair(inputs, repair->get_request().priority());
-  if (!repair->get_reserve_demand(reserve_bytes)) sort.set_borrower(repair->get_job_id());
+  if (repair->get_reserve_demand(reserve_bytes)) return;
+  // With a reserve, the repair has been submitted without this test, and may have turned out too large for it.
+  if (reserve_bytes == 0 || is_repair_worth_waiting_for(sort, inputs)) sort.set_borrower(repair->get_job_id());
 }
 
 JobRunner* InputRepairTrigger::submit_repair(const JobRunner& sort, const std::vector<DatasetPin>& inputs) {

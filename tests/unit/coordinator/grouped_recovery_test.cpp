@@ -92,14 +92,24 @@ TEST_F(GroupedRecoveryTest, SortThatEndsSoonerThanTheRepairDoesNotWaitForIt) {
   EXPECT_EQ(get_counter(expect_success(), "input_repair_wait"), 0);
 }
 
-TEST_F(GroupedRecoveryTest, LostRackDoesNotStopTheSortForARepair) {
+class LostRackTest : public GroupedRecoveryTest, public testing::WithParamInterface<std::uint64_t> {};
+
+// The second size has a reserve, which is too small for a repair of the largest records.
+INSTANTIATE_TEST_SUITE_P(MemoryBytes, LostRackTest, testing::Values(256 * kMiB, 1500 * kMiB));
+
+TEST_P(LostRackTest, SortDoesNotStopForARepair) {
   for (const auto& worker : cluster_.world.workers) {
+    worker->memory_bytes = GetParam();
     worker->rack = fmt::format("rack{}", worker->index / 2);
     cluster_.restart_worker(worker->index);
   }
   cluster_.run_for(1);
+  pb::JobRequest generate = make_generate_request("large-records", /*record_count=*/1, /*replica_count=*/3);
+  generate.mutable_generate()->set_record_size(kMiB);
+  ASSERT_EQ(cluster_.run_job(generate).state(), pb::JobStatus::succeeded);
   start_merge();
   lose_workers({0, 1});
+  for (const pb::JobStatus& repair : list_input_repairs()) EXPECT_EQ(repair.reserve_bytes(), 0);
   EXPECT_EQ(get_counter(expect_success(), "input_repair_wait"), 0);
 }
 
