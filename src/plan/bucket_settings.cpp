@@ -172,6 +172,14 @@ sort::BucketStoreSettings get_store_settings(const pb::HolderSpec& spec) {
           .lane_count = spec.lane_count()};
 }
 
+double estimate_split_read_fraction(const pb::NodeHardware& hardware, const pb::HolderSpec& spec) {
+  double seek_bytes = 0;
+  for (const pb::DiskRates& disk : hardware.disks())
+    seek_bytes += disk.read_bytes_per_second() * disk.seek_seconds() / hardware.disks_size();
+  const auto frame_bytes = static_cast<double>(std::min<std::size_t>(spec.page_bytes(), sort::kMaxSegmentFrameBytes));
+  return (seek_bytes + frame_bytes) / static_cast<double>(spec.segment_page_count() * spec.page_bytes());
+}
+
 pb::HolderSpec choose_holder_settings(const pb::NodeHardware& hardware, const GroupRoundShapes& shapes,
                                       std::uint32_t step_count) {
   if (std::optional<pb::HolderSpec> spec = fit_holder_settings(hardware, shapes, step_count)) return *std::move(spec);

@@ -37,6 +37,9 @@ pb::HolderSpec choose_holder_settings(const pb::NodeHardware& hardware, const Gr
 
 sort::BucketStoreSettings get_store_settings(const pb::HolderSpec& spec);
 
+// Returns what it adds to the time for reading a segment if that takes one more read: a seek and a frame.
+double estimate_split_read_fraction(const pb::NodeHardware& hardware, const pb::HolderSpec& spec);
+
 // Returns RoundShape::bucket_store_bytes.
 inline std::size_t get_bucket_store_bytes(const pb::HolderSpec& spec) {
   return spec.page_bytes() * spec.page_count() + spec.heap_bytes();

@@ -47,6 +47,8 @@ struct SortShape {
   bool has_stalled = false;
   // With merge groups, the part of the records that still needs disk space in buckets.
   double bucket_fraction = 0;
+  // The sort has buckets, so its ranges follow from their counts, and need no margin for the sample.
+  bool has_buckets = false;
   // A recovery round scans all records, but sorts only this part of them.
   double sorted_fraction = 1;
   // The part of the records that is in inputs which are sorted by the job's key already, and the number of these.

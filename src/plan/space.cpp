@@ -93,7 +93,8 @@ SpaceReservation compute_space_reservation(const SortShape& shape, std::uint32_t
   // The survivors divide a lost node's range, and the replicas that it held.
   const double recovery_factor = node_count > 1 ? node_count / (node_count - 1.0) : 1;
   const auto total_count = static_cast<double>(shape.record_count);
-  const double planned_count = total_count * range_fraction * kImbalanceFactor * recovery_factor;
+  const double planned_count =
+      total_count * range_fraction * (shape.has_buckets ? 1 : kImbalanceFactor) * recovery_factor;
   const double record_count = std::min(total_count, std::ceil(planned_count + kMinRangeBytes / shape.record_size));
   const auto record_bytes = static_cast<std::uint64_t>(std::ceil(
       std::max(record_count * get_disk_bytes_per_record(shape),

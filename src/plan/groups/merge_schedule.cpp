@@ -16,9 +16,10 @@ constexpr double kMaxExcessPartCount = 1.5;
 // A member gets its parts in consecutive steps if it has at most this many more or fewer than the others. A round has
 // at most this many steps more than those members need.
 constexpr std::ptrdiff_t kMaxStepDrift = 3;
-// The time that a further cohort adds, as a part of the round, and that a further step adds, as a part of one step.
-constexpr double kCohortTimeFraction = 0.015;
-constexpr double kDriftTimeFraction = 0.5;
+// The part of the disks' time that reads buckets.
+constexpr double kReadTimeFraction = 0.45;
+// What a further step adds, as a part of one step. Only some members are active in it.
+constexpr double kDriftTimeFraction = 0.3;
 constexpr int kLevelBisectionCount = 50;
 
 using MemberParts = std::vector<BucketPart*>;
@@ -169,11 +170,11 @@ std::size_t form_cohorts(std::span<SteadyMember> members, std::ptrdiff_t step_co
 }
 
 // Returns the number of steps with which the drift of the members and the reads of their cohorts cost the least.
-std::ptrdiff_t choose_step_count(std::span<SteadyMember> members) {
+std::ptrdiff_t choose_step_count(std::span<SteadyMember> members, double split_read_fraction) {
   std::ptrdiff_t min_count = 1;
   for (const SteadyMember& member : members) min_count = std::max(min_count, std::ssize(*member.parts));
   const auto get_cost = [&](std::ptrdiff_t count) {
-    return kCohortTimeFraction * static_cast<double>(min_count * form_cohorts(members, count)) +
+    return kReadTimeFraction * split_read_fraction * static_cast<double>(min_count * form_cohorts(members, count)) +
            kDriftTimeFraction * static_cast<double>(count);
   };
   std::ptrdiff_t best_count = min_count;
@@ -183,7 +184,7 @@ std::ptrdiff_t choose_step_count(std::span<SteadyMember> members) {
   return best_count;
 }
 
-std::uint32_t choose_steps(std::span<const MemberParts> members) {
+std::uint32_t choose_steps(std::span<const MemberParts> members, double split_read_fraction) {
   std::vector<std::ptrdiff_t> part_counts;
   for (const MemberParts& parts : members) {
     if (!parts.empty()) part_counts.push_back(std::ssize(parts));
@@ -206,7 +207,7 @@ std::uint32_t choose_steps(std::span<const MemberParts> members) {
   for (const auto& [part, member] : members_by_key) steady_members.push_back(member);
   const std::ptrdiff_t step_count = steady_members.empty()
                                         ? std::clamp<std::ptrdiff_t>(typical_count, 1, kMaxBucketStepCount)
-                                        : choose_step_count(steady_members);
+                                        : choose_step_count(steady_members, split_read_fraction);
   form_cohorts(steady_members, step_count);
   for (const SteadyMember& member : steady_members) {
     for (std::ptrdiff_t step = member.first_step; BucketPart * part : *member.parts) part->step = step++;
@@ -218,7 +219,7 @@ std::uint32_t choose_steps(std::span<const MemberParts> members) {
 }  // namespace
 
 std::uint32_t schedule_merge(std::span<BucketPart> parts, std::span<const double> relative_shares,
-                             double min_excess_count) {
+                             double min_excess_count, double split_read_fraction) {
   std::vector<MemberParts> members(relative_shares.size());
   MemberParts free_parts;
   double record_count = 0;
@@ -242,7 +243,7 @@ std::uint32_t schedule_merge(std::span<BucketPart> parts, std::span<const double
     std::ranges::sort(members[index]);
     for (BucketPart* part : members[index]) part->range.set_member_index(index);
   }
-  return choose_steps(members);
+  return choose_steps(members, split_read_fraction);
 }
 
 void add_merge_ranges(std::span<const BucketPart> parts, std::span<const std::uint32_t> member_indexes,

@@ -37,8 +37,9 @@ struct BucketPart {
 // number of steps, which is at least 1.
 //
 // All members advance through the steps together, so each gets its records evenly over them. Where that allows it,
-// parts that are stored together get the same step.
-std::uint32_t schedule_merge(std::span<BucketPart> parts, std::span<const double> shares, double min_excess_count);
+// parts that are stored together get the same step. `split_read_fraction` is from estimate_split_read_fraction().
+std::uint32_t schedule_merge(std::span<BucketPart> parts, std::span<const double> shares, double min_excess_count,
+                             double split_read_fraction);
 
 // Appends the ranges of the scheduled `parts` of one group, with the index that `member_indexes` has for each member.
 // Sets the cuts of these members for plan.step_count(), which must be at least the result of schedule_merge() less one.

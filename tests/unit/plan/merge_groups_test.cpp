@@ -90,6 +90,7 @@ class MergeScheduleTest : public testing::Test {
  protected:
   static constexpr std::uint32_t kMemberCount = 50;
   static constexpr std::uint32_t kStepCount = 96;
+  static constexpr double kSplitFraction = 0.015;
 
   static std::string make_bound(std::uint32_t bucket_index) {
     return bucket_index % (kMemberCount * kStepCount) == 0 ? "" : fmt::format("{:05}", bucket_index);
@@ -135,7 +136,7 @@ class MergeScheduleTest : public testing::Test {
 TEST_F(MergeScheduleTest, HealthyMergeKeepsThePlannedRangesAndSteps) {
   std::vector<BucketPart> parts = make_parts(0);
   shares_[3] = 0.98;
-  EXPECT_EQ(schedule_merge(parts, shares_, /*min_excess_count=*/0), kStepCount);
+  EXPECT_EQ(schedule_merge(parts, shares_, /*min_excess_count=*/0, kSplitFraction), kStepCount);
   for (const BucketPart& part : parts) {
     ASSERT_EQ(part.range.member_index(), part.preferred_index);
     ASSERT_EQ(part.step, part.stored_step);
@@ -145,7 +146,7 @@ TEST_F(MergeScheduleTest, HealthyMergeKeepsThePlannedRangesAndSteps) {
 TEST_F(MergeScheduleTest, SurvivorsShareALostRangeAndStillReadTheirStepsTogether) {
   std::vector<BucketPart> parts = make_parts(80, 20);
   shares_[20] = 0;
-  EXPECT_LE(schedule_merge(parts, shares_, /*min_excess_count=*/0), 16 + 6);
+  EXPECT_LE(schedule_merge(parts, shares_, /*min_excess_count=*/0, kSplitFraction), 16 + 6);
   std::vector<int> counts = count_parts(parts);
   counts.erase(counts.begin() + 20);
   EXPECT_LE(std::ranges::max(counts), 18);
@@ -155,13 +156,20 @@ TEST_F(MergeScheduleTest, SurvivorsShareALostRangeAndStillReadTheirStepsTogether
   EXPECT_LE(count_max_reads(parts), 2);
 }
 
+TEST_F(MergeScheduleTest, SmallSegmentsAreReadOnceAtTheCostOfFurtherSteps) {
+  std::vector<BucketPart> parts = make_parts(80, 20);
+  shares_[20] = 0;
+  EXPECT_EQ(schedule_merge(parts, shares_, /*min_excess_count=*/0, /*split_read_fraction=*/0.2), 16 + 4);
+  EXPECT_EQ(count_max_reads(parts), 1);
+}
+
 TEST_F(MergeScheduleTest, TwoRangesThatAreLostBeforeTheMergeSplitEachReadAtMostThreeTimes) {
   std::vector<BucketPart> parts = make_parts(0);
   for (BucketPart& part : parts) {
     if (part.preferred_index == 15 || part.preferred_index == 30) part.preferred_index.reset();
   }
   shares_[15] = shares_[30] = 0;
-  EXPECT_LE(schedule_merge(parts, shares_, /*min_excess_count=*/0), kStepCount + 4 + 3);
+  EXPECT_LE(schedule_merge(parts, shares_, /*min_excess_count=*/0, kSplitFraction), kStepCount + 4 + 3);
   EXPECT_LE(count_max_reads(parts), 4);
 }
 
@@ -174,14 +182,14 @@ TEST_F(MergeScheduleTest, MembersThatWereInterruptedInDifferentStepsShareTheirRe
     return part.preferred_index && part.stored_step < first_steps[*part.preferred_index];
   });
   shares_[20] = 0;
-  schedule_merge(parts, shares_, /*min_excess_count=*/0);
+  schedule_merge(parts, shares_, /*min_excess_count=*/0, kSplitFraction);
   EXPECT_LE(count_max_reads(parts), 2);
 }
 
 TEST_F(MergeScheduleTest, SlowMemberGetsFewerPartsEvenlyOverTheSteps) {
   std::vector<BucketPart> parts = make_parts(0);
   shares_[7] = 0.25;
-  const std::uint32_t step_count = schedule_merge(parts, shares_, /*min_excess_count=*/0);
+  const std::uint32_t step_count = schedule_merge(parts, shares_, /*min_excess_count=*/0, kSplitFraction);
   EXPECT_NEAR(count_parts(parts)[7], 24, 2);
   const auto is_early = [&](const BucketPart& part) {
     return part.range.member_index() == 7 && part.step < step_count / 2;
@@ -195,7 +203,7 @@ TEST_F(MergeScheduleTest, EachPartIsSentInExactlyOneStepToItsMember) {
     std::vector<BucketPart> parts = make_parts(random() % kStepCount, random() % kMemberCount);
     for (double& share : shares_) share = random() % 4 == 0 ? static_cast<double>(random() % 20) / 10 : 1;
     pb::RereadPlan cuts;
-    cuts.set_step_count(schedule_merge(parts, shares_, /*min_excess_count=*/0) - 1 + random() % 3);
+    cuts.set_step_count(schedule_merge(parts, shares_, /*min_excess_count=*/0, kSplitFraction) - 1 + random() % 3);
     std::vector<std::uint32_t> member_indexes(kMemberCount);
     for (std::uint32_t index = 0; index < kMemberCount; ++index, cuts.add_ranges()) member_indexes[index] = index;
     std::vector<pb::KeyRange> ranges;
@@ -252,6 +260,11 @@ TEST_F(ExchangeChoiceTest, NightsBehindSlowUplinksGetMergeGroups) {
     ASSERT_EQ(prediction.exchange_options_size(), 2);
     EXPECT_LT(prediction.exchange_options(1).seconds_with_loss(), prediction.exchange_options(0).seconds_with_loss());
   }
+}
+
+TEST_F(ExchangeChoiceTest, BucketsInMemoryReserveNoSpace) {
+  // A node has 250 GB of input, 286 GB of output with its parity, and 210 GB of spilled buckets.
+  EXPECT_NEAR(predict_night(100e12, 400, 1.0 / 3).reserved_bytes_per_node(), 570e9, 20e9);
 }
 
 TEST_F(ExchangeChoiceTest, SortOnAFastNetworkStaysDirectUntilItStalls) {

@@ -281,6 +281,7 @@ SortAdmission SortJob::plan_exchange(WorkerList receivers) const {
   const pb::ExchangeRoute requested_route = parameters_.shape.exchange_route;
   if (!holders_.has_buckets() && (requested_route != pb::ExchangeRoute::grouped || progress_.round_count() == 0))
     return plan_route(requested_route);
+  parameters.shape.has_buckets = holders_.has_buckets();
   try {
     SortAdmission grouped = plan_route(pb::ExchangeRoute::grouped);
     if (unscanned_fraction == 0 || ledger.get_space_factor(context_.get_job_id(), grouped.requirement) >= 1)
@@ -289,7 +290,7 @@ SortAdmission SortJob::plan_exchange(WorkerList receivers) const {
   } catch (const RefusedError& error) {
     context_.add_event("buckets_discarded", error.what());
   }
-  parameters.shape.may_use_groups = false;
+  parameters.shape.may_use_groups = parameters.shape.has_buckets = false;
   return plan_route(requested_route);
 }
 
@@ -337,8 +338,9 @@ std::unique_ptr<GroupedRound> SortJob::plan_groups(const SortAdmission& admissio
     holders_.discard();
     return nullptr;
   }
-  auto groups = std::make_unique<GroupedRound>(
-      parameters_, progress_, holders_.prepare_round(list_receivers(plan, context_.get_workers())), plan);
+  PieceTable pieces = holders_.prepare_round(list_receivers(plan, context_.get_workers()));
+  auto groups = std::make_unique<GroupedRound>(parameters_, progress_, std::move(pieces),
+                                               holders_.get_split_read_fraction(), plan);
   plan.set_is_continuation(has_ended_distribution_ && plan.kind() == pb::merge_round);
   if (!groups->needs_sample()) return groups;
   context_.add_event("merge_groups",

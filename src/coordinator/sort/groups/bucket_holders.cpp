@@ -165,8 +165,9 @@ void BucketHolders::start_new_holders(WorkerList receivers) {
     if (holder.store_id() != 0) continue;
     pb::TaskSpec spec;
     spec.set_job_id(context_.get_job_id());
-    *spec.mutable_holder() =
-        plan::choose_holder_settings(context_.get_workers().at(holder.worker()).hardware, shapes, buckets.step_count());
+    const pb::NodeHardware& hardware = context_.get_workers().at(holder.worker()).hardware;
+    *spec.mutable_holder() = plan::choose_holder_settings(hardware, shapes, buckets.step_count());
+    split_read_fraction_ = plan::estimate_split_read_fraction(hardware, spec.holder());
     *spec.mutable_holder()->mutable_key() = parameters_.key;
     holder.set_store_id(context_.generate_id());
     add_task(holder, [spec = std::move(spec)]() mutable -> pb::TaskSpec& { return spec; });

@@ -31,6 +31,9 @@ class BucketHolders {
   // Returns the part of the input that the next round has to scan. No report may be awaited.
   double get_unscanned_fraction() const { return has_buckets() ? list_pieces().get_scanned_fraction() : 1; }
 
+  // Returns plan::estimate_split_read_fraction() for the latest store that this leader has started, or a typical value.
+  double get_split_read_fraction() const { return split_read_fraction_; }
+
   // Makes the receivers of `plan` scan-only that would become holders, but have too little memory for the steps of the
   // buckets. Discards the buckets instead if that holds for all.
   void exclude_small_receivers(pb::RoundPlan& plan);
@@ -62,6 +65,7 @@ class BucketHolders {
   // By store ID.
   std::map<std::uint64_t, pb::HolderReport> reports_;
   pb::RoundUpdate empty_update_;
+  double split_read_fraction_ = 0.015;
 };
 
 }  // namespace pipesort::coordinator

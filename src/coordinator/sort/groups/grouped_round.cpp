@@ -51,8 +51,11 @@ std::set<std::uint32_t> list_file_slices(const pb::RoundSpec& spec, const sort::
 }  // namespace
 
 GroupedRound::GroupedRound(const SortParameters& parameters, pb::SortProgress& progress, PieceTable pieces,
-                           pb::RoundPlan& plan)
-    : parameters_(parameters), progress_(progress), pieces_(std::move(pieces)) {
+                           double split_read_fraction, pb::RoundPlan& plan)
+    : parameters_(parameters),
+      progress_(progress),
+      pieces_(std::move(pieces)),
+      split_read_fraction_(split_read_fraction) {
   for (pb::RoundMember& member : *plan.mutable_members()) {
     if (const pb::Holder* holder = find_holder(progress.buckets(), member.worker()))
       member.set_group_index(holder->group_index());
@@ -149,7 +152,7 @@ void GroupedRound::create_buckets(std::span<const pb::SampleSummary> summaries, 
 void GroupedRound::select_ranges(std::span<const pb::SampleSummary> summaries) {
   capacities_ = list_capacities(summaries);
   if (progress_.round().kind() == pb::merge_round) {
-    select_merge_ranges(parameters_, pieces_, capacities_, progress_);
+    select_merge_ranges(parameters_, pieces_, capacities_, split_read_fraction_, progress_);
   } else {
     plan_distribution(capacities_);
   }

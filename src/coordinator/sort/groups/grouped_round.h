@@ -17,7 +17,8 @@ class GroupedRound {
   // Sets the kind and the groups of `plan`, which becomes progress.round(). A merge round keeps only the members that
   // are holders, and requires that the pieces agree with all earlier scans; otherwise ProofError is thrown. The first
   // two arguments must outlive the object.
-  GroupedRound(const SortParameters& parameters, pb::SortProgress& progress, PieceTable pieces, pb::RoundPlan& plan);
+  GroupedRound(const SortParameters& parameters, pb::SortProgress& progress, PieceTable pieces,
+               double split_read_fraction, pb::RoundPlan& plan);
 
   bool needs_sample() const { return progress_.buckets().ranges().empty(); }
   // Sets the fields that all members share, after the others.
@@ -43,6 +44,8 @@ class GroupedRound {
   const SortParameters& parameters_;
   pb::SortProgress& progress_;
   const PieceTable pieces_;
+  // As from plan::estimate_split_read_fraction().
+  const double split_read_fraction_;
   // By group and slice, as in pb::GroupSpec::holder_points.
   std::vector<std::vector<std::uint16_t>> holder_points_;
   std::vector<pb::MemberCapacity> capacities_;

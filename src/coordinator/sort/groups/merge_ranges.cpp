@@ -115,7 +115,8 @@ std::vector<double> choose_merge_shares(std::span<const plan::BucketPart> parts,
 }  // namespace
 
 void select_merge_ranges(const SortParameters& parameters, const PieceTable& pieces,
-                         std::span<const pb::MemberCapacity> capacities, pb::SortProgress& progress) {
+                         std::span<const pb::MemberCapacity> capacities, double split_read_fraction,
+                         pb::SortProgress& progress) {
   pb::RoundPlan& round = *progress.mutable_round();
   const UnfinishedRanges unfinished = find_unfinished_ranges(progress);
   const bool keeps_partitions = parameters.partition_control.is_active();
@@ -141,7 +142,7 @@ void select_merge_ranges(const SortParameters& parameters, const PieceTable& pie
     const double slowest_rate =
         std::ranges::min(member_disks, {}, &plan::MemberDisks::get_bytes_per_second).get_bytes_per_second();
     const double min_excess_count = keeps_partitions ? HUGE_VAL : kMinMovedSeconds * slowest_rate / bytes_per_record;
-    step_count = std::max(step_count, plan::schedule_merge(parts, shares, min_excess_count));
+    step_count = std::max(step_count, plan::schedule_merge(parts, shares, min_excess_count, split_read_fraction));
   }
 
   pb::RereadPlan& cuts = *round.mutable_reread();

@@ -9,8 +9,10 @@
 namespace pipesort::coordinator {
 
 // Sets the ranges and the cuts of the merge round in progress.round(). `capacities` has one element for each member.
+// `split_read_fraction` is from plan::estimate_split_read_fraction().
 void select_merge_ranges(const SortParameters& parameters, const PieceTable& pieces,
-                         std::span<const pb::MemberCapacity> capacities, pb::SortProgress& progress);
+                         std::span<const pb::MemberCapacity> capacities, double split_read_fraction,
+                         pb::SortProgress& progress);
 
 // Returns the ascending indexes of the members of a group.
 std::vector<std::uint32_t> list_group_members(const pb::RoundPlan& plan, std::uint32_t group_index);
