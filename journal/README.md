@@ -188,6 +188,7 @@ called the accumulator.
 ## Large clusters and measurements
 
 - [time-breakdown-0.5.0](time-breakdown-0.5.0.md): Where the time goes in the nights of 40 and 100 TB on 400 machines.
+- [recovery-on-400-machines](recovery-on-400-machines.md): What a fault costs merge groups there, and cohorts of members that share their reads.
 - [last-seconds](last-seconds.md): Where the time beyond the disks' work goes on 400 machines.
 - [night-on-400-machines](night-on-400-machines.md): The pilot, the healthy night, and two ordinary nights that did not finish.
 - [pacing-members](pacing-members.md): A member with a saturated processor loses its range, and stays a holder.
