@@ -1,24 +1,12 @@
 #include "coordinator/leader/slow_worker_prober.h"
 
-#include <algorithm>
-#include <cmath>
+#include "coordinator/health/probes.h"
 
 namespace pipesort::coordinator {
 namespace {
 
 // As a multiple of the failure timeout.
 constexpr double kProbeIntervalFactor = 3;
-
-bool has_recovered(const pb::Slowness& slowness, const pb::ProbeResult& own, const pb::ProbeResult& peer) {
-  // Half of the margin, so that a link near it does not come and go.
-  if (slowness.part() == pb::Slowness::link) {
-    return std::min(own.bytes_per_second(), peer.bytes_per_second()) * std::sqrt(kSlowFactor) >=
-           slowness.needed_bytes_per_second();
-  }
-  const double needed_rate = slowness.needed_core_count() * peer.bytes_per_cpu_second();
-  return needed_rate > 0 &&
-         (own.bytes_per_second() >= needed_rate || !is_slow(own.bytes_per_second(), peer.bytes_per_second()));
-}
 
 }  // namespace
 
@@ -36,32 +24,18 @@ void SlowWorkerProber::handle_tick() {
   }
 }
 
-// The peers take turns, because one of them may be busy or slow itself. An uplink is no part of the worker's link.
-const WorkerInfo* SlowWorkerProber::choose_peer(const WorkerInfo& worker) {
-  std::vector<const WorkerInfo*> peers;
-  for (const auto& [name, peer] : cluster_.membership.get_workers()) {
-    if (peer.is_live && !peer.slowness) peers.push_back(&peer);
-  }
-  const auto is_in_other_rack = [&](const WorkerInfo* peer) { return peer->rack != worker.rack; };
-  if (!std::ranges::all_of(peers, is_in_other_rack)) std::erase_if(peers, is_in_other_rack);
-  return peers.empty() ? nullptr : peers[started_count_++ % peers.size()];
-}
-
 void SlowWorkerProber::start_probe(const WorkerInfo& worker, Probe& probe) {
-  const std::array<const WorkerInfo*, 2> ends{&worker, choose_peer(worker)};
+  const std::array<const WorkerInfo*, 2> ends{
+      &worker, choose_probe_peer(cluster_.membership.get_workers(), worker, started_count_++)};
   if (ends[1] == nullptr) return;
   const pb::Slowness& slowness = worker.slowness.value();
   for (const std::size_t index : {0, 1}) {
-    pb::TaskSpec spec;
-    pb::ProbeTask& task = *spec.mutable_dataset()->mutable_probe();
-    if (slowness.part() == pb::Slowness::link) task.set_peer_address(ends[1 - index]->address);
-    task.set_thread_count(static_cast<std::uint32_t>(std::ceil(slowness.needed_core_count())));
     // A failed task has the rate zero.
     const auto store_result = [&result = probe.results[index]](const pb::TaskReport& report) {
       if (report.state() != pb::TaskReport::running) result = report.dataset_result().probe();
     };
     probe.task_ids[index] = cluster_.tasks.start_task(cluster_.term.environment.generate_id(), ends[index]->name,
-                                                      std::move(spec), store_result);
+                                                      make_probe_spec(slowness, *ends[1 - index]), store_result);
   }
 }
 

@@ -18,7 +18,6 @@ class SlowWorkerProber {
   void handle_tick();
 
  private:
-  // The same task on the slow worker and on a peer: the other direction of the link, or the reference processor.
   struct Probe {
     double due_seconds = 0;
     // Zero unless the tasks are running.
@@ -26,8 +25,6 @@ class SlowWorkerProber {
     std::array<std::optional<pb::ProbeResult>, 2> results;
   };
 
-  // Returns null if no other worker is healthy.
-  const WorkerInfo* choose_peer(const WorkerInfo& worker);
   void start_probe(const WorkerInfo& worker, Probe& probe);
   void finish_probe(const std::string& name, Probe& probe);
 

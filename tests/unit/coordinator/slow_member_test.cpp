@@ -185,6 +185,25 @@ TEST_P(SlowMemberOfEightTest, LastRemovalWaitsForAMemberThatIsProvenSlowAMomentL
   EXPECT_EQ(get_counter(expect_success("sort"), "member_slow"), 3);
 }
 
+class SlowLinkInRackTest : public SlowMemberOfEightTest {};
+
+TEST_F(SlowLinkInRackTest, LinkBehindAnUplinkIsMarkedOnlyIfItFailsAProbe) {
+  for (const auto& worker : cluster_.world.workers) {
+    worker->rack = fmt::format("rack{}", worker->index % 2);
+    worker->load.uplink_bytes_per_second = 1e9;
+    cluster_.restart_worker(worker->index);
+  }
+  cluster_.run_for(1);
+  generate_input(2);
+  cluster_.get_worker(1).load.slow_part = pb::Slowness::link;
+  cluster_.get_worker(1).load.is_delayed_by_uplink = true;
+  EXPECT_EQ(run_sort("first").slowdowns_size(), 1);
+  EXPECT_EQ(cluster_.counters["worker_slow"], 0);
+
+  cluster_.get_worker(1).load.is_delayed_by_uplink = false;
+  EXPECT_EQ(get_counter(run_sort("second"), "member_slow"), 1);
+}
+
 TEST_P(SlowMemberTest, ShortSlowdownHasNoConsequence) {
   generate_input(2);
   slow_down_worker(1);

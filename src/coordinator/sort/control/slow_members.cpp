@@ -64,7 +64,8 @@ std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remo
   for (auto& [index, suspect] : suspects_) {
     // While the last removal is delayed, a member need not report again in the very check that ends the delay.
     suspect.is_proven = suspect.is_blamed && suspect.slow_seconds >= min_slow_seconds &&
-                        (suspect.is_slow_now || (suspect.is_proven && delay_start_seconds_));
+                        (suspect.is_slow_now || (suspect.is_proven && delay_start_seconds_)) &&
+                        check_uplink_excluded(context_.get_workers().at(members_.get_name(index)), suspect);
     has_pending_suspect |= suspect.is_blamed && !suspect.is_proven;
     if (!suspect.is_proven) continue;
     const std::string& name = members_.get_name(index);
@@ -117,6 +118,14 @@ const pb::Slowness* SlowMemberDetector::find_slowness(std::uint32_t index) const
   if (worker != context_.get_workers().end() && worker->second.slowness) return &worker->second.slowness.value();
   const auto suspect = suspects_.find(index);
   return suspect != suspects_.end() ? &suspect->second.slowness : nullptr;
+}
+
+bool SlowMemberDetector::check_uplink_excluded(const WorkerInfo& worker, Suspect& suspect) {
+  if (suspect.slowness.part() != pb::Slowness::link || worker.slowness || planned_uplink_rate_ == 0) return true;
+  if (!suspect.probe) suspect.probe = std::make_unique<LinkProbe>(context_, worker, suspect.slowness);
+  const LinkProbe::Verdict verdict = suspect.probe->update_verdict();
+  if (verdict == LinkProbe::Verdict::kHealthy) suspect = {};
+  return verdict == LinkProbe::Verdict::kSlow;
 }
 
 void SlowMemberDetector::update_suspects(double elapsed_seconds) {

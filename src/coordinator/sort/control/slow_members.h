@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "coordinator/core/resumable_job_context.h"
+#include "coordinator/sort/control/link_probe.h"
 #include "coordinator/sort/round_members.h"
 
 namespace pipesort::coordinator {
@@ -41,10 +43,13 @@ class SlowMemberDetector {
     double report_seconds = 0;
     // Grows with the time in which the part is slow, and shrinks with the time in which it is not.
     double slow_seconds = 0;
+    std::unique_ptr<LinkProbe> probe;
   };
 
   // Returns null unless the member is a suspect.
   const pb::Slowness* find_slowness(std::uint32_t index) const;
+  // Returns whether an uplink cannot be the cause of the suspect's slowness. It clears a suspect whose link is healthy.
+  bool check_uplink_excluded(const WorkerInfo& worker, Suspect& suspect);
   void update_suspects(double elapsed_seconds);
   double get_scanned_fraction() const;
   // Returns zero if no uplink is measured.

@@ -31,13 +31,17 @@ class ModelLoad {
 
   pb::ProbeResult run_probe(double link_bytes_per_second) const {
     pb::ProbeResult result;
-    result.set_bytes_per_second(link_bytes_per_second / (slow_part ? slowdown_factor : 1));
+    result.set_bytes_per_second(link_bytes_per_second / (slow_part && !is_delayed_by_uplink ? slowdown_factor : 1));
     result.set_bytes_per_cpu_second(link_bytes_per_second);
     return result;
   }
 
   std::optional<pb::Slowness::Part> slow_part;
   int slowdown_factor = 30;
+  // The link only seems slow, so it passes a probe.
+  bool is_delayed_by_uplink = false;
+  // The calibrated rate, or zero.
+  double uplink_bytes_per_second = 0;
 
  private:
   static constexpr double kHealthyBusyFraction = 0.5;

@@ -75,6 +75,7 @@ pb::WorkerMessage ModelWorker::make_registration() {
   registration.set_rack(rack);
   registration.mutable_hardware()->set_memory_bytes(memory_bytes);
   registration.mutable_hardware()->set_thread_count(1);
+  registration.mutable_hardware()->set_uplink_bytes_per_second(load.uplink_bytes_per_second);
   fill_disks(*registration.mutable_disks());
   for (std::uint32_t disk_index = 0; disk_index < disks.size(); ++disk_index) {
     pb::DiskRates& rates = *registration.mutable_hardware()->add_disks();
