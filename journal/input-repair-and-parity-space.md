@@ -22,7 +22,7 @@ Parity needs an accumulator, which does not fit there, so that wait remains. It 
 (`--nodes 32 --racks 8`, four workers destroyed at 55 s). The estimate of the repair ignored the uplinks, and now includes them.
 
 **A wrong guess:** I also doubled that estimate, because both measured repairs took twice as long as it said. The sort still waited for the rack, since its own forecast includes
-the rebuilding, and simulated sorts stopped waiting after two single losses. The rule is now that a lost rack is one fault, and a sort never waits after one fault.
+the rebuilding, and simulated sorts stopped waiting after two single losses. The rule is now that a lost rack is one fault, for which a sort never waits. It then takes 194 s.
 
 On 400 machines with 1.6 GB, the repair was submitted for the reserve, and did not run until the sort had ended. A second loss in one ring would have stopped that sort however little it had
 left, so the same rule now covers a repair that does not fit in the reserve.
@@ -61,11 +61,19 @@ The last night spent 74 s in which only the lost machine's group of 7 merged. It
 A sender compressed only while it sent 70% of its share of the uplink, so one that got less kept sending plain pages. Input that is stored compressed now counts with its plain size there. In the
 distribution of that night the uplinks were then 62% busy instead of 72%, in the same time.
 
+## Two suspicions from the first grouped night
+
+- **Rebuilding did not cause the tail of the distribution.** A worker's share of it was 7 MB. The last two senders had kept 1.6 and 1.7 GB because they were slow in earlier rounds too. One of them sent 4.3 MB/s with
+  half-idle disks, while the median sent 8.5, and 19 MB/s once the uplinks had emptied.
+- **The long merge round stored 0.20 of its output as parity, not 0.143.** Probably a group has as many rows as its fastest column has units, and the racks merged at 360 to 450 MB/s. Rings of members with similar rates were not tried.
+
 ## What stands in the way
 
 | Case | 0.5.0 | Now | Target | Cause |
 | --- | --- | --- | --- | --- |
 | A merge of 1% into a history loses a machine | 135 s | 112 s | 95 s | The disks move 4.28 bytes for each input byte, which alone takes about 93 s. Rebuilding the lost history and encoding the damaged rows of the output each read 14 times what was lost |
-| Records of 1 MiB | 102 s | 81 s | 75 s | The disks are 93% busy. Buffers of whole records take most of a worker's 127 MB, so 65% of the records are spilled, and parity takes 0.20 |
+| Records of 1 MiB | 102 s | 81 s | 75 s | The disks are 93% busy. A worker of 127 MB spills 65% of its records, and parity takes 0.20 |
+| A rack is lost | 204 s | 194 s | | Rebuilding its input keeps the uplinks 97% full for 90 s |
+| 25,600 files of 5 kB on 8 workers | 21 s | 18 s | | The disks need 14 s with one seek for each file |
 | A pause of 15 s | 125 s | 108 s | | 11 s of detection, a round that is discarded when the worker returns, and a second scan |
 | Four workers join | 92 s | 86 s | | 12 s are discarded, and the first 12 workers still read all input |
