@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times `import --parity` of gzip, zstd and CSV files on a one-machine cluster against its busiest disk or link."""
+"""Times `import --parity` of gzip, zstd, CSV and Parquet files on one machine against the busiest disk or link."""
 
 import argparse
 import json
@@ -38,7 +38,7 @@ class Feed:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("profile", choices=PROFILES)
-    parser.add_argument("extension", choices=["gz", "zst", "csv", "csv.gz", "csv.zst"])
+    parser.add_argument("extension", choices=["gz", "zst", "csv", "csv.gz", "csv.zst", "parquet"])
     parser.add_argument("--file-count", type=int, default=64, help="they take the disks in turn")
     parser.add_argument("--holder-count", type=int, help="only so many workers have files (default: all)")
     parser.add_argument("--nodes", type=int, default=8)
@@ -61,18 +61,18 @@ def write_schema(path: Path) -> None:
 
 
 def compress_member(extension: str, data: bytes) -> bytes:
-    program = {"gz": "gzip", "zst": "zstd", "csv": "cat"}[extension.split(".")[-1]]
+    program = {"gz": "gzip", "zst": "zstd", "csv": "cat", "parquet": "cat"}[extension.split(".")[-1]]
     return subprocess.run([program], input=data, capture_output=True, check=True).stdout
 
 
 def create_feed(cluster: LocalCluster, schema: Path, file_bytes: float, arguments: argparse.Namespace) -> Feed:
-    member_count = int(file_bytes // MAX_MEMBER_BYTES) + 1
+    member_count = 1 if arguments.extension == "parquet" else int(file_bytes // MAX_MEMBER_BYTES) + 1
     record_count = int(file_bytes / member_count) // RECORD_SIZE
     options = ["--distribution", "transactions", "--records", record_count, "--seed", arguments.seed]
     checksum = cluster.run_json("generate", "member", *options, "--schema", schema)["checksum"]
     is_csv = arguments.extension.startswith("csv")
     path = cluster.directory / ("member.csv" if is_csv else "member")
-    cluster.run("get", "member", path)
+    cluster.run("get", "member", path, *["--format", "parquet"] * (arguments.extension == "parquet"))
     cluster.run("rm", "member")
     data = path.read_bytes()
     header_size = data.index(b"\n") + 1 if is_csv else 0

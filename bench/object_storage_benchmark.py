@@ -41,6 +41,7 @@ def time_job(cluster: LocalCluster, store: MockStore, limit_seconds: float, *arg
     start_time = time.monotonic()
     status = cluster.run_json(*arguments)
     seconds = time.monotonic() - start_time
+    disks = [disk for node in status["nodes"] for disk in node["disks"]]
     return {
         "job": arguments[0],
         "seconds": round(seconds, 2),
@@ -49,6 +50,8 @@ def time_job(cluster: LocalCluster, store: MockStore, limit_seconds: float, *arg
         "request_count": len(store.history),
         "peak_rss_mb": round(get_peak_rss_mb(cluster)),
         "phases": {name: round(value, 2) for name, value in status["phases"].items()},
+        "mean_disk_seconds": round(sum(float(disk["busy_seconds"]) for disk in disks) / len(disks), 2),
+        "busiest_disk": max(disks, key=lambda disk: float(disk["busy_seconds"])),
     }
 
 

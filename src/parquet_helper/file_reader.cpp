@@ -9,6 +9,8 @@
 #include <optional>
 
 #include "parquet_helper/file_description.h"
+#include "parquet_helper/heap_pool.h"
+#include "record/parquet/short_copy.h"
 
 namespace pipesort::parquet_helper {
 namespace {
@@ -80,7 +82,7 @@ class RemoteFile final : public arrow::io::RandomAccessFile {
 // Arrow reports some failed allocations as invalid content, so this remembers them.
 class LimitedPool final : public arrow::CappedMemoryPool {
  public:
-  explicit LimitedPool(std::int64_t max_bytes) : CappedMemoryPool(arrow::system_memory_pool(), max_bytes) {}
+  explicit LimitedPool(std::int64_t max_bytes) : CappedMemoryPool(&get_heap_pool(), max_bytes) {}
 
   arrow::Status Allocate(std::int64_t size, std::int64_t alignment, std::uint8_t** bytes) override {
     return record_status(CappedMemoryPool::Allocate(size, alignment, bytes));
@@ -170,7 +172,7 @@ class ChunkDecoder {
         const std::int64_t row_count =
             read_values<parquet::FixedLenByteArrayReader>(max_count, levels, fixed_arrays_.data());
         for (const parquet::FixedLenByteArray& array : std::span(fixed_arrays_).first(value_count_ - first_index))
-          output = std::copy_n(reinterpret_cast<const char*>(array.ptr), header_.value_size, output);
+          output = record::copy_short({reinterpret_cast<const char*>(array.ptr), header_.value_size}, output);
         return row_count;
       }
     }
@@ -186,7 +188,7 @@ class ChunkDecoder {
     characters_.resize(characters_.size() + character_count);
     char* output = characters_.data() + characters_.size() - character_count;
     for (const parquet::ByteArray& array : arrays)
-      output = std::copy_n(reinterpret_cast<const char*>(array.ptr), array.len, output);
+      output = record::copy_short({reinterpret_cast<const char*>(array.ptr), array.len}, output);
   }
 
   const std::shared_ptr<parquet::ColumnReader> reader_;

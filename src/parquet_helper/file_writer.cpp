@@ -6,6 +6,7 @@
 #include <parquet/file_writer.h>
 
 #include "parquet_helper/file_description.h"
+#include "parquet_helper/heap_pool.h"
 
 namespace pipesort::parquet_helper {
 namespace {
@@ -54,7 +55,7 @@ std::shared_ptr<parquet::WriterProperties> make_properties(const FileHeader& hea
       ->data_pagesize(page_bytes)
       ->dictionary_pagesize_limit(page_bytes / 4)
       ->enable_page_checksum()
-      ->memory_pool(arrow::system_memory_pool())
+      ->memory_pool(&get_heap_pool())
       ->compression(parquet::Compression::SNAPPY);
   if (header.codec == Codec::kGzip) builder.compression(parquet::Compression::GZIP)->compression_level(1);
   if (header.codec == Codec::kZstd) builder.compression(parquet::Compression::ZSTD)->compression_level(1);
@@ -89,12 +90,14 @@ void write_column(const ColumnHeader& column, const ColumnView& view, parquet::C
       return write_values<parquet::FixedLenByteArrayWriter>(view, values.data(), writer);
     }
     default: {
-      std::vector<parquet::ByteArray> values;
-      values.reserve(value_count);
+      thread_local std::vector<parquet::ByteArray> values;
+      values.resize(std::max(values.size(), value_count));
       const auto* characters = reinterpret_cast<const std::uint8_t*>(view.characters.data());
-      for (const std::uint32_t size :
-           std::span(reinterpret_cast<const std::uint32_t*>(view.values.data()), value_count))
-        values.emplace_back(size, std::exchange(characters, characters + size));
+      const auto* sizes = reinterpret_cast<const std::uint32_t*>(view.values.data());
+      for (parquet::ByteArray& value : std::span(values).first(value_count)) {
+        value = {*sizes++, characters};
+        characters += value.len;
+      }
       return write_values<parquet::ByteArrayWriter>(view, values.data(), writer);
     }
   }
@@ -135,17 +138,25 @@ void write_parquet_file(std::FILE* input, const std::shared_ptr<arrow::io::Outpu
   // Arrow reads this list when a row group is closed, but has no function that changes it.
   auto& sorting_columns = const_cast<std::vector<parquet::SortingColumn>&>(properties->sorting_columns());
   std::string batch;
+  std::string next_batch;
   while (!is_at_end(input)) {
     parquet::RowGroupWriter& row_group = *writer->AppendBufferedRowGroup();
-    for (std::uint64_t byte_count = 0; byte_count < header.row_group_bytes && !is_at_end(input);
-         byte_count += batch.size()) {
+    // With several threads, one batch is encoded while the next is read.
+    std::future<void> encoding;
+    for (std::uint64_t byte_count = 0; byte_count < header.row_group_bytes && !is_at_end(input);) {
       const auto batch_header = read_value<BatchHeader>(input);
-      batch.resize(batch_header.byte_count);
-      read_exactly(input, batch.data(), batch.size());
+      next_batch.resize(batch_header.byte_count);
+      read_exactly(input, next_batch.data(), next_batch.size());
+      byte_count += next_batch.size();
+      if (encoding.valid()) encoding.get();
+      batch.swap(next_batch);
       if (batch_header.sort_column_count < sorting_columns.size())
         sorting_columns.resize(batch_header.sort_column_count);
-      write_batch(columns, batch_header.row_count, PartReader(batch), header.thread_count, row_group);
+      encoding = std::async(header.thread_count > 1 ? std::launch::async : std::launch::deferred, write_batch,
+                            std::span<const ColumnHeader>(columns), batch_header.row_count, PartReader(batch),
+                            header.thread_count, std::ref(row_group));
     }
+    if (encoding.valid()) encoding.get();
     row_group.Close();
   }
   writer->Close();

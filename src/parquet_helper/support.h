@@ -1,5 +1,8 @@
 #pragma once
 
+#include <arrow/util/thread_pool.h>
+#include <parquet/exception.h>
+
 #include <algorithm>
 #include <atomic>
 #include <cstdio>
@@ -44,11 +47,17 @@ void process_columns(std::size_t column_count, std::size_t thread_count, const F
   const auto run_thread = [&] {
     for (std::size_t index = next_index++; index < column_count; index = next_index++) process(index);
   };
-  std::vector<std::future<void>> threads;
-  while (threads.size() + 1 < std::min(thread_count, column_count))
-    threads.push_back(std::async(std::launch::async, run_thread));
-  run_thread();
-  for (std::future<void>& thread : threads) thread.get();
+  if (thread_count <= 1) return run_thread();
+  PARQUET_THROW_NOT_OK(arrow::SetCpuThreadPoolCapacity(static_cast<int>(thread_count)));
+  std::vector<std::future<void>> results;
+  while (results.size() < std::min(thread_count, column_count)) {
+    std::packaged_task<void()> task(run_thread);
+    results.push_back(task.get_future());
+    if (!arrow::internal::GetCpuThreadPool()->Spawn(std::move(task)).ok()) break;
+  }
+  // All threads must have ended before one of them throws.
+  for (const std::future<void>& result : results) result.wait();
+  for (std::future<void>& result : results) result.get();
 }
 
 }  // namespace pipesort::parquet_helper

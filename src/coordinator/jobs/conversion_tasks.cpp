@@ -25,11 +25,27 @@ EncodingKey get_encoding_key(const ImportSource& source) {
 
 bool needs_estimate(const ImportSource& source) { return source.encoding && !source.encoding->is_plain(); }
 
+// Each stream has several requests to an object store in flight, so only tiny objects need all of those streams.
+std::uint32_t count_external_streams(const pb::ConvertTask& task, const pb::NodeHardware& hardware) {
+  // With less of the worker's memory for each stream, its stripes are so small that the disks mostly seek.
+  constexpr std::uint64_t kMemoryBytesPerStream = 64 * kMiB;
+  constexpr std::uint64_t kMaxTinyObjectBytes = 128 * kKiB;
+  std::uint64_t piece_count = 0;
+  std::uint64_t byte_count = 0;
+  for (const pb::ConvertTask::Batch& batch : task.batches()) {
+    piece_count += batch.pieces_size();
+    for (const pb::ConvertTask::Piece& piece : batch.pieces()) byte_count += piece.holders(0).imported().size();
+  }
+  const bool is_object = task.batches(0).pieces(0).holders(0).imported().has_etag();
+  if (!is_object || task.is_sample() || byte_count <= piece_count * kMaxTinyObjectBytes) return kExternalStreamCount;
+  return std::clamp<std::uint64_t>(hardware.memory_bytes() / kMemoryBytesPerStream, 2, kExternalStreamCount);
+}
+
 // One stream for each disk reads it without seeks. Fast disks need more, for their processors.
 std::uint32_t choose_stream_count(const pb::ConvertTask& task, const pb::NodeHardware& hardware) {
   const bool is_external = task.batches(0).pieces(0).holders(0).imported().is_external();
   return std::max<std::uint32_t>({count_saturating_streams(hardware), static_cast<std::uint32_t>(hardware.disks_size()),
-                                  is_external ? kExternalStreamCount : 2});
+                                  is_external ? count_external_streams(task, hardware) : 2});
 }
 
 }  // namespace

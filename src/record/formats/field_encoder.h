@@ -9,6 +9,7 @@
 
 #include "proto/schema.pb.h"
 #include "record/key_values.h"
+#include "record/parquet/short_copy.h"
 #include "record/schema/text_encoding.h"
 
 namespace pipesort::record {
@@ -65,7 +66,7 @@ class FieldEncoder {
   // about the value, and does not contain it.
   void encode_value(std::string_view value, bool is_ascii, char* field) const {
     if (!(copies_ascii_ && is_ascii && value.size() <= length_)) return convert_value(value, field);
-    std::memcpy(field, value.data(), value.size());
+    copy_short(value, field);
   }
 
   // The same for a numeric field, and mostly without the detour of text.

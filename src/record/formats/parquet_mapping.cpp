@@ -64,7 +64,7 @@ class ColumnConverter {
       case ValueConversion::kBytes:
         return convert([&](std::string_view value, char* field) {
           if (value.size() != field_.length) throw_size_error(value.size());
-          std::memcpy(field, value.data(), value.size());
+          copy_short(value, field);
         });
       case ValueConversion::kNumber:
         return convert([&](std::string_view value, char* field) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "record/parquet/short_copy.h"
 #include "record/schema/field_values.h"
 #include "record/schema/schema_file.h"
 #include "util/utf8.h"
@@ -153,7 +154,7 @@ ColumnParts ColumnFormatter::convert_column(const Column& column, Bytes records,
       return InvalidKeyError(first_ordinal + index, describe_invalid_field(schema_, field, value));
     };
     if (column.header.type == ColumnType::kBytes) {
-      output = std::ranges::copy(value, output).out;
+      output = copy_short(value, output);
     } else if (column.header.type == ColumnType::kFloat) {
       const double number = read_float(static_cast<KeyType>(field.type()), value);
       output = value.size() == 4 ? write_value(static_cast<float>(number), output) : write_value(number, output);
@@ -185,10 +186,13 @@ bool ColumnFormatter::try_copy_ascii(const Column& column, Bytes records, Column
   std::string characters(records.size() / record_size * column.field.length(), '\0');
   char* size_output = parts.values.data();
   char* output = characters.data();
+  const std::size_t length = column.field.length();
+  const char* const fields = reinterpret_cast<const char*>(records.data()) + column.field.offset();
+  const TextEncoding& encoding = *column.encoding;
   for (std::size_t offset = 0; offset < records.size(); offset += record_size) {
-    const std::string_view text = column.encoding->trim_padding(view_field(column.field, &records[offset]));
+    const std::string_view text = encoding.trim_padding({fields + offset, length});
     size_output = write_value(static_cast<std::uint32_t>(text.size()), size_output);
-    output = std::ranges::copy(text, output).out;
+    output = copy_short(text, output);
   }
   characters.resize(output - characters.data());
   if (!is_ascii_text(characters)) return false;

@@ -11,7 +11,9 @@
 namespace pipesort::record {
 namespace {
 
-constexpr std::size_t kFormatBatchBytes = kMiB;
+constexpr std::size_t kParallelBatchBytes = kMiB;
+// Such a batch stays in the cache, and its buffers cause no page faults.
+constexpr std::size_t kSerialBatchBytes = 128 * kKiB;
 
 class PlainRecordSink final : public RecordSink {
  public:
@@ -35,7 +37,7 @@ class FormattingSink final : public RecordSink {
         header_(formatter_->format_header()) {}
 
   void write(Bytes records) override {
-    const std::size_t batch_bytes = round_up(kFormatBatchBytes, record_size_);
+    const std::size_t batch_bytes = round_up(thread_count_ > 1 ? kParallelBatchBytes : kSerialBatchBytes, record_size_);
     while (!records.empty()) {
       const Bytes part = records.first(std::min(records.size(), batch_bytes - batch_.size()));
       batch_.reserve(batch_bytes);

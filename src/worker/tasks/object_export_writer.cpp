@@ -1,6 +1,7 @@
 #include "worker/tasks/object_export_writer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 
 #include "util/concurrency/memory_arena.h"
@@ -39,12 +40,24 @@ std::uint64_t count_section_bytes(const pb::DatasetTaskSpec& spec) {
   return total_bytes;
 }
 
+// Further streams have to share the memory, which makes the reads smaller, and the disks seek more often.
+std::size_t count_useful_streams(const pb::NodeHardware& hardware, std::size_t task_bytes) {
+  // What one connection to a store sends at least.
+  constexpr double kConnectionBytesPerSecond = 25e6;
+  double bytes_per_second = 0;
+  for (const pb::DiskRates& disk : hardware.disks()) bytes_per_second += disk.read_bytes_per_second();
+  if (bytes_per_second == 0) return kMaxObjectRequestCount;
+  return static_cast<std::size_t>(std::clamp<double>(
+      std::max<double>(std::ceil(bytes_per_second / kConnectionBytesPerSecond), task_bytes / kMaxExportReaderBytes), 2,
+      kMaxObjectRequestCount));
+}
+
 UploadStreams plan_upload_streams(const TaskRun& run, std::size_t connection_bytes) {
   const std::size_t task_bytes = run.get_stream_memory_bytes(/*stream_count=*/1, SIZE_MAX);
   const std::size_t heap_bytes = estimate_encoder_memory(run.get_spec().export_()) + connection_bytes;
   UploadStreams streams;
-  streams.count =
-      std::clamp<std::size_t>(task_bytes / (2 * net::kMinPartBytes + heap_bytes), 1, kMaxObjectRequestCount);
+  streams.count = std::clamp<std::size_t>(task_bytes / (2 * net::kMinPartBytes + heap_bytes), 1,
+                                          count_useful_streams(run.get_context().hardware, task_bytes));
   const std::size_t stream_bytes = task_bytes / streams.count;
   const std::size_t buffer_bytes = std::max(subtract_saturating(stream_bytes, heap_bytes), net::kMinPartBytes + kMiB);
   const std::size_t share_bytes = count_section_bytes(run.get_spec()) / streams.count / kMinPartsPerStream;
