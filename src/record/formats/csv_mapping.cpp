@@ -22,6 +22,7 @@ class SchemaColumns {
 
   // Returns the index of each field's column, followed by those of the columns without a name.
   std::vector<std::size_t> match_header(const CsvHeader& header) const {
+    encoder_.require_presence_columns();
     const std::vector<std::optional<std::size_t>> found_indexes = find_columns(header.names, names_);
     // The row may be a record then, so the message has none of its cells.
     if (std::ranges::none_of(found_indexes, [](const auto& index) { return index.has_value(); })) {

@@ -57,11 +57,6 @@ class FieldEncoder {
   bool has_decimal_digits() const {
     return is_zoned() || type_ == pb::SchemaField::packed || type_ == pb::SchemaField::decimal;
   }
-  // Returns whether the padding alone is a value of the field.
-  bool has_blank_value() const {
-    return has_decimal_digits() || type_ == pb::SchemaField::text || type_ == pb::SchemaField::ebcdic;
-  }
-
   // `value` is UTF-8, and known to be ASCII if `is_ascii`. Throws InvalidInputError, whose message continues a sentence
   // about the value, and does not contain it.
   void encode_value(std::string_view value, bool is_ascii, char* field) const {

@@ -116,7 +116,7 @@ class ColumnConverter {
           locate_errors(index, [&] { encode_value(value, output + index * stride); });
         },
         [&](std::size_t index) {
-          if (field_.encoder.has_blank_value()) return;
+          if (field_.has_blank_value) return;
           throw ParquetValueError(index, column_index_,
                                   fmt::format("is null, but the type {} has no blank value, unlike text and packed",
                                               get_field_type_name(field_.type)));
@@ -153,6 +153,7 @@ void convert_batch(const RecordEncoder& encoder, std::span<const ColumnConverter
 std::shared_ptr<const ParquetMapping> create_parquet_mapping(const pb::Schema& schema) {
   const auto create_converter = [encoder =
                                      std::make_shared<const RecordEncoder>(schema)](const ParquetMetadata& metadata) {
+    encoder->require_presence_columns();
     ParquetConverter result;
     std::vector<ColumnConverter> converters;
     for (const std::size_t index : find_parquet_columns(metadata.columns, encoder->get_names())) {

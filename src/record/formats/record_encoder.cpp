@@ -14,12 +14,23 @@ RecordEncoder::RecordEncoder(const pb::Schema& schema)
     if (field.overlay()) continue;
     const TextEncoding* encoding = &get_field_encoding(schema, field);
     const FieldEncoder encoder(field, codes_.try_emplace(encoding, *encoding).first->second);
-    fields_.push_back({encoder, field.offset(), field.length(), field.type(), is_numeric(field), field.scale()});
+    fields_.push_back({encoder, field.offset(), field.length(), field.type(), is_numeric(field), has_blank_value(field),
+                       field.scale()});
     names_.push_back(field.name());
     blank_record_.replace(field.offset(), field.length(), field.length(), encoder.get_padding());
     for (std::uint16_t& count : std::span(use_counts).subspan(field.offset(), field.length())) ++count;
   }
   has_overlaps_ = std::ranges::max(use_counts) > 1;
+  for (const pb::SchemaField& field : schema.fields()) {
+    if (field.has_presence() && use_counts.at(field.presence().offset()) == 0) undetermined_name_ = field.name();
+  }
+}
+
+void RecordEncoder::require_presence_columns() const {
+  if (undetermined_name_.empty()) return;
+  throw InvalidInputError(
+      "has no column for the matched_offset of the field {:?}; remove that and side from the schema",
+      undetermined_name_);
 }
 
 std::vector<std::optional<std::size_t>> find_columns(std::span<const std::string> column_names,

@@ -19,6 +19,7 @@ class RecordEncoder {
     std::uint32_t length = 0;
     pb::SchemaField::Type type = pb::SchemaField::bytes;
     bool is_numeric = false;
+    bool has_blank_value = false;
     int scale = 0;
   };
 
@@ -31,6 +32,9 @@ class RecordEncoder {
   // Each field has its padding, and the other bytes are blanks.
   const std::string& get_blank_record() const { return blank_record_; }
   bool has_overlaps() const { return has_overlaps_; }
+  // Throws InvalidInputError, whose message continues a sentence about a file, if no column would say whether a field
+  // of a join is present.
+  void require_presence_columns() const;
 
  private:
   std::string blank_record_;
@@ -38,6 +42,8 @@ class RecordEncoder {
   std::vector<Field> fields_;
   std::vector<std::string> names_;
   bool has_overlaps_ = false;
+  // Empty, or the name of a field whose presence has no column.
+  std::string undetermined_name_;
 };
 
 // Continues a sentence about a value that a later column has overwritten.

@@ -125,7 +125,10 @@ std::string ColumnFormatter::format_header() const {
   std::vector<ParquetColumn> columns;
   columns.reserve(columns_.size());
   for (const Column& column : columns_) columns.push_back({column.field.name(), column.header});
-  return format_parquet_header(header_, {.schema_text = format_schema(schema_)}, columns, sort_columns_);
+  // The fields of a join do not hold their nulls themselves, so a reader derives other ones.
+  const bool has_presence = std::ranges::any_of(schema_.fields(), &pb::SchemaField::has_presence);
+  return format_parquet_header(header_, {.schema_text = has_presence ? "" : format_schema(schema_)}, columns,
+                               sort_columns_);
 }
 
 std::string ColumnFormatter::format_rows(Bytes records, std::uint64_t first_ordinal) const {

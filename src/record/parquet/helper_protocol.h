@@ -89,7 +89,7 @@ struct FileHeader {
   std::uint32_t thread_count = 1;
   // A row group ends with the batch that brings the bytes of its batches to this.
   std::uint32_t row_group_bytes = 0;
-  // One of these is zero. The file takes its columns and its metadata from a template, which is another file's footer.
+  // At least one is zero. The file takes its columns and its metadata from a template, which is another file's footer.
   std::uint32_t template_size = 0;
   std::uint32_t schema_size = 0;
 };

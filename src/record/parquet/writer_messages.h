@@ -17,7 +17,7 @@ struct ParquetColumn {
   bool operator==(const ParquetColumn&) const = default;
 };
 
-// One of these is empty.
+// At least one of these is empty.
 struct ParquetOrigin {
   std::string_view template_footer;
   std::string_view schema_text;
