@@ -26,7 +26,5 @@ store used the mock.
 
 ## Open
 
-- `export --replace` first lists the parts of its uploads after it has deleted the old export. A missing permission for that, or
-  a wrong part, therefore loses the old export, although both could be found earlier.
 - A cleanup that gets a corrupt `_SUCCESS` of its own generation would still delete that generation's objects. That needs a
   cancellation or failover directly after the marker, and a response that HTTP does not show to be truncated.

@@ -34,7 +34,8 @@ Three rules replace the container and the link of [export generations](export-ge
 | A cleanup that deletes `_SUCCESS`, as a rollback | That is a deletion by name. A late cleanup could hit the marker of the next attempt |
 | `_INCOMPLETE` in the store, instead of the catalog's record | Nobody would clean up after a cancellation |
 | Keeping finished exports in the catalog | Lifecycle rules delete them without notice, so the records would only pile up |
-| For `--replace`, completing the new objects beside the old | A consumer that sees `_SUCCESS` and reads `part-*` would get both. The price of the other order is that a failure between the deletion and the new marker loses the old export |
+| For `--replace`, switching `_SUCCESS` while both exports exist | It never loses one, but a consumer that waits for `_SUCCESS` and reads `part-*` would get both |
+| For `--replace`, deleting the old export before the uploads are completed | Built first. A wrong part or a missing permission then lost both. Now only the old marker goes first, and an upload that holds its copy lets the cleanup restore it. The abort of that upload fences the rollback before the first old object is deleted. Only a failure between that and the new marker loses both |
 | Sending the parts' ETags to the coordinator | 100 TB would need 200 MB of them. It gets a fingerprint for each object, and the completing worker compares the store's list of parts with that |
 
 Uploaded parts do not depend on their worker, so a lost worker costs only its own share, unlike in a directory. A new leader does start
@@ -56,7 +57,7 @@ docs/object-storage.md has the current figures, which are 1.04 to 1.17 times the
 | Case | Result | Cause |
 | --- | --- | --- |
 | The first exports | The step seal took 2.5 s | The mock joined the parts under its lock. It now joins them at the first read |
-| Disks of 20 MB/s, and a limit of 3.75 s for the export and 7.5 s for the import | 1.5 to 1.7 and 1.25 to 1.5 times the limit, in one run | The steps around the transfer, and streams whose buffers hold most of so small an input, so that reading and sending hardly overlap |
+| Disks of 20 MB/s, and a limit of 3.75 s for the export and 7.5 s for the import | 1.58 and 1.35 to 1.43 times the limit | The guess was that reading and sending hardly overlap. But the disks were busy for 96% of the transfer, and sought every 0.57 MB, because 10 or 16 streams shared 256 MiB. With four streams, the export takes 1.29 (43 seeks for each disk instead of 132) and the import 1.21 to 1.33 (104 instead of 269). The export's other steps take 0.45 s |
 | The export of a sort's output with two replicas | 1.44 to 1.58 times the mean disk's time | The guess was 16 readers that seek. But the sort had left 57 to 98 MB on the disks. The export took 5.9 s, which is 1.2 times the fullest disk's 4.9 s, and `verify` 5.0 s |
 | 32 workers with a limit of 1.7 s and 1.5 s | 4.9 s and 3.5 s, in one run | Not separated from the mock, which is one Python process and had to move 600 MB/s |
 

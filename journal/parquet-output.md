@@ -31,6 +31,23 @@ The helper's anonymous memory, for row groups of 16 MiB:
 | --- | --- | --- |
 | Arrow's default | 63 MB | Not measured |
 | glibc | 27 MB | **222 MB** after 300 MB of records |
-| glibc, with a fixed `M_MMAP_THRESHOLD` of 256 KiB (kept) | 16 MB | 25 MB |
+| glibc, with a fixed `M_MMAP_THRESHOLD` of 256 KiB | 16 MB | 25 MB |
+| Plain `malloc` with alignment by hand (kept) | Not measured | 30 MB with a threshold of 1 MiB, and 43 MB with 8 MiB |
 
-The second row looked like a cure until other records were tried.
+The second row looked like a cure until other records were tried. The third paid with page faults for each row group.
+
+## Speed
+
+The target is 250 MB/s of records for each core. All figures are CPU time of both programs, on a Xeon with 2.8 GHz and a load of 50 or
+more on 32 cores, where CSV was parsed at 240 to 300 MB/s instead of 400 to 570. Runs differed by 20%.
+
+| State | MB/s for each core |
+| --- | --- |
+| Before | 64 to 74 |
+| Reused memory, batches of 128 KiB on one thread, and inline copies of short values, measured together | 78 to 98. The helper's share in the kernel fell from 17% to 5% of the profile |
+| The same without dictionaries | 98 against 98 in a simultaneous run, so they stay |
+
+The target is missed. Four fifths of the time are in the helper: Snappy 16%, and about 40% in Arrow's dictionaries and statistics of
+strings, which call `memcmp` for each value. Arrow's column writer takes no statistics from outside, so the next step would be to encode
+the pages in pipesort, where the fixed width of the fields makes both cheap, and to leave only the footer to Arrow. How a single file scales
+with threads could not be measured under that load.

@@ -15,11 +15,10 @@ int main(int argument_count, char** arguments) {
     std::cerr << "pipesort-parquet is run by pipesort, for files with the extension .parquet or --format parquet\n";
     return 2;
   }
-  // Each row group reuses the memory of the previous one, without page faults. A reader must return most of it,
-  // because others get its share while it is idle.
+  // Pages reuse the memory of earlier ones, without page faults. Whole column chunks would fragment the heap.
   mallopt(M_ARENA_MAX, 1);
-  mallopt(M_MMAP_THRESHOLD, command == "read" ? 2 << 20 : 8 << 20);
-  mallopt(M_TRIM_THRESHOLD, command == "read" ? 4 << 20 : 32 << 20);
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
+  mallopt(M_TRIM_THRESHOLD, 4 << 20);
   try {
     if (command == "read") {
       pipesort::parquet_helper::read_parquet_files(stdin, stdout);
