@@ -34,6 +34,7 @@ called the accumulator.
 - [csv-and-compressed-files](csv-and-compressed-files.md): The sources and sinks for gzip, zstd and CSV.
 - [converted-imports](converted-imports.md): Importing files whose record count is unknown.
 - [object-storage](object-storage.md): The S3 client, and exports that become visible at once.
+- [parquet-input](parquet-input.md): Who reads the bytes of a Parquet file, and how its pages fit the memory.
 - [parquet-output](parquet-output.md): The helper program, and when a file may declare its order.
 - [check-of-files-and-objects](check-of-files-and-objects.md): An independent check of these.
 - [filter-review](filter-review.md): An independent check of filters and sums.
