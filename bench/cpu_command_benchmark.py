@@ -36,11 +36,11 @@ def time_command(cluster: LocalCluster, *arguments: object) -> float:
     return time.monotonic() - start_time
 
 
-def time_mount(cluster: LocalCluster, reader_count: int) -> float:
+def time_mount(cluster: LocalCluster, reader_count: int, flags: int = os.O_RDONLY) -> float:
     """Each reader reads its own part of the partition, through a new mount and so without the page cache."""
     with ExitStack() as teardown:
         directory = mount_local_directory(cluster, cluster.get_process("worker", 0)["name"], teardown)
-        seconds = measure_copy_seconds(sorted(directory.iterdir()), reader_count)
+        seconds = measure_copy_seconds(sorted(directory.iterdir()), reader_count, flags=flags)
     return seconds
 
 
@@ -66,6 +66,7 @@ def measure_commands(binary: Path, arguments: argparse.Namespace) -> Document:
             "get": time_command(cluster, "get", "sorted", "/dev/null"),
             "mount, 1 reader": time_mount(cluster, 1),
             f"mount, {arguments.cores} readers": time_mount(cluster, arguments.cores),
+            f"mount, {arguments.cores} with O_DIRECT": time_mount(cluster, arguments.cores, os.O_DIRECT),
             "copy": arguments.input_gb / measure_copy_rate(cluster, paths, arguments.cores),
             "export": time_command(cluster, "export", "sorted", "files"),
         }

@@ -96,7 +96,53 @@ The input took 37.6% of its size, and the sorted output 34.5%.
 | `repair --scrub` | 1.9, 1.8 | 1.4, 1.0 |
 | `repair` of one worker's files | 0.97, 0.73 | 0.67, 0.53 |
 
+## Packed columns
+
+**Problem.** With zstd, a sort that was short of CPU took 1.3 to 1.55 times as long as a plain one, the firm's machines needed 9 cores, and a sort
+on modelled hard disks took 30 to 41 s depending on the machine's load. The figures of this section are from a loaded Xeon at 2.8 GHz, unless they say otherwise.
+
+Timing each class of columns showed that zstd spent most of its time on searching digits for matches that they do not have, and that most
+columns are nearly uniform over a small alphabet. A Huffman code gains nothing there over a fixed number of bits. These are nanoseconds per byte of
+card records, in frames of 512:
+
+| Option | Size, unsorted | Sorted | Encode | Decode |
+| --- | --- | --- | --- | --- |
+| Columns in 4 classes, zstd 1 | 37.6% | 34.5% | 3.5 | 1.1 |
+| The same with a match search of step 16, without the transposition | 38.8% | 38.6% | 2.0 | 0.8 |
+| Packed: pairs of digits, dictionaries and runs, with SSE2 and scalar tables | 36.4% | 30.9% | 0.45 to 0.68 | 0.27 to 0.43 |
+| **The same with byte shuffles, and tiles of 32 columns for the transposition** | 36.4% | 30.9% | 0.35 to 0.47 | 0.17 to 0.21 |
+
+- Two digits share a code, so a decimal digit takes 3.5 bits. With 4, the size would be about 38.4%. Three digits in 10 bits do not divide a frame.
+- Sorted records repeat their keys. A bitmap of the changes is shorter than zstd's matches.
+- zstd stays for skewed bytes and for repeated values. It has to save a twelfth: on `transactions-mixed` it saves 4.6% on average, for six times the time.
+- A choice of the encoding now takes as long as 20 frames, and one thread makes it while the others wait. Files therefore choose every 256 frames instead of 64.
+- The model's costs fell from 1.5 and 0.6 ns to 0.4 and 0.22. That is less than the measured factors of 5 and 4 from columns with zstd in `frame_benchmark`. It then needs 5 cores instead of 9.
+
+**A wrong guess.** The codec was blamed for all of the readers' time. After it had become fast, a third of `verify` and `get` was left in
+`FramedPartitionReader::read_next`: GCC 12 compiles `std::ranges::copy` from constant bytes to a loop over single bytes. The exchange's pages and the
+compressor had the same copy. Frames now decode directly into the reader's buffer, and a client decodes the frames of one buffer on up to six threads.
+
+`bench/compression_cpu_benchmark.py` on an idle AMD EPYC, with the versions alternating. Each figure is the compressed dataset's time divided by the plain one's.
+The changes were measured together, with a choice every 64 frames.
+
+| | Before | After |
+| --- | --- | --- |
+| Six workers with parity on two cores: `sort` | 1.48, 1.31, 1.55 | 0.89, 0.82, 0.68 |
+| `verify` | 2.74, 2.95, 2.70 | 1.16, 0.93, 0.85 |
+| `get` | 1.33, 1.23, 1.20 | 0.80, 0.70, 0.68 |
+| One worker with 16 cores: `sort` | 2.79, 2.72 | 1.62, 1.73 |
+| `verify` | 1.90, 2.14 | 1.13, 1.27 |
+| `get` | 3.33, 3.23 | 1.12, 1.17 |
+
+On 16 cores a sort is still slower, probably because the stripes are compressed one after the other, each with a serial compaction and CRC.
+
+**The modelled hard disks.** The disks were busy for 23.4 s in each run, so the rest was time in which they waited for the CPU. The sort took 31.0 s with
+67 CPU seconds with the first packed codec at a load of 54, and 29.3 s with 55 CPU seconds without the slow copies, at a load of 81.
+
 ## Not built
+
+- A lookup still reads a slice of the frame index beside the leaf. The offsets could lie in the leaf, but the key index is written before the frames exist, and a
+  repair derives it from the records alone. It would save one request for each leaf, and no waiting time.
 
 - Stored frames stay compressed when the CPU is the limit. Storing them plain would make a dataset's size depend on the load, and holders disagree.
 - The planner does not know the ratio. It reserves space for plain records, which is safe, and predicts their time.

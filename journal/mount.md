@@ -138,6 +138,31 @@ a directory gets that directory's generation. That also keeps a listing consiste
 We had expected the 25 commits of leases to be the rest. `perf` gave half of the mount's time to libcrypto instead. An idle connection occupies one of
 the coordinator's 512 threads, and there is a mount on each of 400 machines, so it is closed within 0.1 s, and only mounts reuse connections.
 
+## Many cores, and the other commands
+
+On tmpfs, 16 readers of one file reached 7% of a parallel read of the data files. **They still do, because the kernel's page cache is the limit.** We had
+blamed the single connection, whose threads were saturated. But a FUSE server of 10 lines that answers from a constant buffer on 8 threads reached only
+2.2 to 2.6 GB/s, with 3.0 to 3.2 s of the readers' CPU time for 3 GB, and 6.4 to 7.0 GB/s with `direct_io` and 0.5 s (a loaded Xeon). The mount cannot use
+that mode on Linux 6.1 without refusing shared mappings, but a reader can open its file with `O_DIRECT`.
+
+`bench/cpu_command_benchmark.py --input-gb 4`, on 16 cores of an idle AMD EPYC, with the versions alternating. Figures are GB/s. The parallel read reached
+20 to 29, and the copy 15 to 18.
+
+| Command | Before | After | The change |
+| --- | --- | --- | --- |
+| `get` | 1.9, 3.7, 3.0 | 2.3, 5.1, 4.3 | A client opens a connection for each of its network threads, of which there are up to half as many as cores |
+| `put` | 1.9, 1.9, 2.2 | 3.0, 3.0, 3.0 | The same, and the content hash advances four records at once |
+| `export` | 4.1, 4.2, 4.2 | 6.4, 4.8, 5.5 | Several files at once on a fast disk, since tmpfs serializes the allocation and the writes of one |
+| `mount`, 16 readers | 0.9, 1.7, 1.8 | 1.7, 1.9, 1.9 | Those connections, replies without a copy, and one read-ahead shared by the streams of a partition |
+| `verify` | 7.9, 11.0, 13.0 | 8.6, 13.4, 13.0 | Twice the threads, with 4 MiB of buffers each. Both were removed again |
+| `import --parity`, four workers | 1.7, 1.6, 1.8 | 1.8, 2.0, 1.9 | None |
+
+These gained nothing beyond the noise (one run each): all network threads of the worker from the start, buffers that fit the cache for `verify`, `export`
+and the mount, and a kernel read-ahead of 1 MiB. About 0.08 s of `verify` does not depend on the size, so it scans at about 18 GB/s.
+
+A byte that reaches a reader is copied five times: from tmpfs, into the socket, out of it, into the page cache, and to the reader. A parallel read copies it
+once, so a fifth of its rate is the roofline of this design. Memory shared with a local worker would save two copies and two CRCs. It was not built.
+
 ## Faults
 
 - **Killing a reader.** The kernel waits for the answer to a request that the mount has taken. The usual cure, `EINTR` after any signal, is

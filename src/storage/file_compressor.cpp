@@ -132,7 +132,8 @@ Bytes FileCompressor::encode_frames(MutableBytes records) {
   };
   std::vector<EncodedFrame> frames(divide_rounding_up(records.size(), frame_size));
   // The frames before this one continue with the current encoding.
-  constexpr std::size_t kInterval = record::kFramesPerEncodingChoice;
+  // A choice takes as long as 20 packed frames, during which the other threads have nothing to do.
+  constexpr std::size_t kInterval = 4 * record::kFramesPerEncodingChoice;
   const std::size_t first_choice_index = round_up(offsets_.size() - 1, kInterval) - (offsets_.size() - 1);
   std::vector encodings(1 + divide_rounding_up(subtract_saturating(frames.size(), first_choice_index), kInterval),
                         encoding_);

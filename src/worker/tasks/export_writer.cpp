@@ -5,6 +5,7 @@
 #include "io/disk/disk_set.h"
 #include "storage/files/file_store.h"
 #include "storage/files/manifest_layout.h"
+#include "storage/write_streams.h"
 #include "util/logging.h"
 #include "worker/tasks/export_directory.h"
 #include "worker/tasks/export_piece.h"
@@ -16,11 +17,6 @@ namespace {
 constexpr std::size_t kWriteBufferCount = 16;
 // A striped section is divided among the directories only into pieces of at least this size.
 constexpr std::uint64_t kMinPieceBytes = 4 * kMiB;
-
-// Bytes per second that one stream reads, checks and writes, with slack for slow processors. File systems serialize
-// the writes to one file, so each further stream needs a file of its own, which has at least kMinStreamPieceBytes.
-constexpr double kExportStreamRate = 400e6;
-constexpr std::uint64_t kMinStreamPieceBytes = 128 * kMiB;
 
 // One stream of writes to a directory. Is used by the thread of its queue only.
 struct Destination {
@@ -37,15 +33,6 @@ struct Piece : ExportPiece {
   Destination* destination = nullptr;
 };
 
-// A hard disk gets one stream, because further ones would cost seeks.
-std::size_t count_disk_streams(const pb::NodeHardware& hardware, std::uint32_t disk_index,
-                               std::size_t directory_count) {
-  if (disk_index >= static_cast<std::uint32_t>(hardware.disks_size())) return 1;
-  const pb::DiskRates& disk = hardware.disks(static_cast<int>(disk_index));
-  const auto count = static_cast<std::size_t>(disk.write_bytes_per_second() / kExportStreamRate);
-  return disk.is_hard_disk() ? 1 : std::max<std::size_t>(std::min(count, hardware.thread_count() / directory_count), 1);
-}
-
 std::vector<Piece> cut_pieces(const pb::DatasetTaskSpec& spec, std::size_t directory_count, std::size_t stream_count) {
   std::vector<Piece> pieces;
   for (const pb::Section& section : spec.export_().sections()) {
@@ -53,7 +40,7 @@ std::vector<Piece> cut_pieces(const pb::DatasetTaskSpec& spec, std::size_t direc
     const std::uint64_t max_piece_count = section.content().files_size() > 1 ? directory_count : 1;
     const std::uint64_t piece_count =
         std::max(std::clamp<std::uint64_t>(size / kMinPieceBytes, 1, max_piece_count),
-                 stream_count > directory_count ? std::min(size / kMinStreamPieceBytes, stream_count) : 1);
+                 stream_count > directory_count ? std::min(size / storage::kMinStreamFileBytes, stream_count) : 1);
     for (const ExportPiece& piece : cut_section(section, piece_count)) pieces.push_back({piece});
   }
   return pieces;
@@ -138,7 +125,8 @@ void write_export_files(TaskRun& run, const storage::RootCalls& calls, const Pat
   for (const std::filesystem::path& path : directories) {
     const io::FileStatus status = calls.run(path, [path] { return io::File::open_directory(path)->get_status(); });
     const std::uint32_t disk_index = run.get_context().storage.store->find_disk_index(path, status);
-    const std::size_t stream_count = count_disk_streams(run.get_context().hardware, disk_index, directories.size());
+    const std::size_t stream_count =
+        storage::count_write_streams(run.get_context().hardware, disk_index, directories.size());
     for (std::uint32_t stream_index = 0; stream_index < stream_count; ++stream_index)
       destinations.push_back({path, disk_index, calls.get_queue(path), stream_index * disk_count + disk_index});
   }

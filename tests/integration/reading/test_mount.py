@@ -80,15 +80,15 @@ def test_reads_at_any_offset(cluster, mount, record_size):
             assert mapping[:] == expected
 
 
-@pytest.mark.parametrize("options", [[], ["--compress"]])
-def test_parallel_readers_get_their_parts_of_one_partition(cluster, mount, options):
+@pytest.mark.parametrize("options, flags", [([], os.O_RDONLY), (["--compress"], os.O_RDONLY), ([], os.O_DIRECT)])
+def test_parallel_readers_get_their_parts_of_one_partition(cluster, mount, options, flags):
     cluster.run("generate", "input", "--records", 1_500_000, "--distribution", "transactions", *options)
     cluster.run("sort", "input", "output")
     expected = cluster.get_bytes("output", "--partition", 0)
     part_size = len(expected) // 6 + 1
 
     def read_part(offset):
-        with open(mount / "output" / "part-0000000.dat", "rb", buffering=0) as file:
+        with open(os.open(mount / "output" / "part-0000000.dat", flags), "rb", buffering=0) as file:
             starts = range(offset, offset + part_size, 300_001)
             return b"".join(os.pread(file.fileno(), min(starts.step, starts.stop - start), start) for start in starts)
 

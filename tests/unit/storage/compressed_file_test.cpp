@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "storage/files/buffers.h"
 #include "storage/frame_fetcher.h"
 #include "storage/partition/framed_partition_reader.h"
 #include "storage/partition/striped_partition_writer.h"
@@ -55,7 +56,6 @@ class CompressedFileTest : public StorageTest, public testing::WithParamInterfac
   }
 
   const std::size_t record_size = GetParam();
-  // More than 64 frames.
   const std::uint64_t record_count = 7'000'003 / record_size;
   const std::string records = make_mixed_records(record_size, record_count);
   const std::unique_ptr<StorageNode> node = start_node("node");
@@ -174,6 +174,34 @@ TEST_P(CompressedFileTest, StripesThatAreNotWholeFramesAreReadInWindowsOfAnySize
 }
 
 INSTANTIATE_TEST_SUITE_P(, CompressedFileTest, testing::Values(17, 100, 1001, 150'000));
+
+TEST(FileCompressorTest, EncodingIsChosenAgainAtTheSameFrameForAnyAppends) {
+  constexpr std::size_t kFrameSize = 512 * 100;
+  std::vector<std::byte> records = record::generate_records({"transactions", 100, 270 * 512});
+  for (std::size_t offset = 250 * kFrameSize; offset < records.size(); ++offset)
+    records[offset] = records[offset % 3000];
+  const auto compress_records = [&](std::size_t append_size) {
+    CompressionThreads threads(2);
+    FileCompressor compressor({.record_size = 100, .threads = &threads});
+    std::string stored;
+    for (std::size_t offset = 0; offset < records.size(); offset += append_size) {
+      Buffer buffer = allocate_heap_buffer(std::min(append_size, records.size() - offset));
+      std::copy_n(&records[offset], buffer.size(), buffer.data());
+      stored += view_as_text(compressor.compress(std::move(buffer)).get_bytes());
+    }
+    return stored += view_as_text(compressor.finish().get_bytes());
+  };
+  const std::string stored = compress_records(records.size());
+  EXPECT_TRUE(compress_records(777'700) == stored);
+  const record::FramedFileShape shape{100, 270 * 512, 512, stored.size()};
+  const auto index =
+      record::FrameIndex::parse_whole(shape, std::as_bytes(std::span(stored)).last(shape.get_index_size()));
+  const auto get_encoding = [&](std::size_t frame_index) {
+    return static_cast<record::FrameEncoding>(stored[index.locate_records(frame_index * 512, 1).offset]);
+  };
+  EXPECT_EQ(get_encoding(255), record::FrameEncoding::kPackedColumns);
+  EXPECT_NE(get_encoding(256), record::FrameEncoding::kPackedColumns);
+}
 
 TEST_F(StorageTest, CompressorRefusesRecordsThatDifferFromTheirProducersChecksums) {
   const std::string records = make_mixed_records(128, 128);
