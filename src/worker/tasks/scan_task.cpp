@@ -17,14 +17,10 @@ namespace {
 constexpr std::uint32_t kStripedQueueIndex = std::numeric_limits<std::uint32_t>::max();
 
 // Bytes per second that one thread checks, with slack for slow processors.
-constexpr double kScanThreadRate = 1e9;
+constexpr double kScanThreadRate = 2e9;
 // Stored bytes per second, if it also decodes them.
 constexpr double kDecodingScanThreadRate = 300e6;
 constexpr std::uint64_t kMinScanPartBytes = 32 * kMiB;
-// The read-ahead of each of several parts. Their buffers then stay in the cache from the read to the last check.
-constexpr std::size_t kMaxPartReaderBytes = 4 * kMiB;
-// So many parts together still have the read-ahead of one stream.
-constexpr std::size_t kMinCachedPartCount = 8;
 
 using SectionList = std::vector<const pb::Section*>;
 
@@ -137,9 +133,7 @@ pb::SectionResult scan_section(TaskRun& run, const pb::Section& section, const r
   std::vector<ScanPart> parts = divide_section(
       run, section, choose_scan_thread_count(run.get_context().hardware, section.content(), queue_count));
   for (ScanPart& part : parts) part.filter = filter;
-  auto options = run.get_reader_options(queue_count * parts.size(), section.parity_sources());
-  if (parts.size() * queue_count >= kMinCachedPartCount && parts.size() > 1)
-    options.memory_bytes = std::min(options.memory_bytes, kMaxPartReaderBytes);
+  const auto options = run.get_reader_options(queue_count * parts.size(), section.parity_sources());
   ThreadGroup threads(stop);
   for (ScanPart& part : std::span(parts).subspan(1)) {
     threads.spawn("scan", std::bind_front(scan_part, std::ref(run), options, std::cref(section), std::ref(part)));
