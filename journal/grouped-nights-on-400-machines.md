@@ -52,3 +52,12 @@ The other causes, by their cost:
 - **The merge kept the uplinks 82% full.** Members waited for the parity's acknowledgements for 9% of the time.
 
 The sample took 1.7 s for the median machine, so the 10 to 17 s of 0.5.0 did not return with one input dataset.
+
+## The second question
+
+The cures of the first night were tested on at most 96 workers, behind a model of the test bed's queues.
+
+1. Does the [window for each rack](rack-windows.md) end the losses on the real network, and keep its uplinks full?
+2. At 100 TB the disks limit as much as the uplinks. How far is that night from 1,500 s, with a machine destroyed late in the merge?
+
+Only the night itself answers the second.
