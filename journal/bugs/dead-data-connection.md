@@ -24,7 +24,9 @@ is the expected failure.
 
 **Test.** `test_job_outlasts_a_dead_connection_that_carries_records`, for both directions. Both hung without the fix.
 
-**Still open.** An independent tester of this fix, which is a model, dropped only the large packets of a download, as an MTU
+**Only large packets.** An independent tester of this fix, which is a model, dropped only the large packets of a download, as an MTU
 black hole does. `get` had not ended after 230 s, also before the fix, while uploads recovered. The reader has nothing
-unacknowledged, and its small keepalives are answered. No fix was tried: to the reader, such a peer looks like one with a slow disk.
-The expected failure is `test_read_outlasts_a_connection_that_loses_only_large_packets`.
+unacknowledged, and its small keepalives are answered. To the reader, such a peer looks like one with a slow disk, so the worker has to act.
+At each heartbeat it asks `TCP_INFO` for the retransmissions of each caller's connection, and resets one that has made no progress for ten
+times `failure_timeout`. An ordinary close would queue its FIN behind the lost segment. The test is
+`test_read_outlasts_a_connection_that_loses_only_large_packets`.

@@ -79,7 +79,13 @@ void check_rack_protection(const pb::DatasetHeader& header, const ManifestPointe
     throw RefusedError("the output cannot survive the loss of a rack, and would replace dataset {}, which does: {}",
                        replaced->header().name(), cause);
   }
-  full_disks.clear();
+  std::set<std::string_view> racks_with_space;
+  for (const WorkerInfo* worker : list_writable_workers(workers)) {
+    if (!worker->list_writable_disks(full_disks).empty()) racks_with_space.insert(worker->rack);
+  }
+  std::erase_if(full_disks,
+                [&](const DiskId& disk) { return !racks_with_space.contains(workers.at(disk.first).rack); });
+  if (!describe_rack_obstacle(header, workers, full_disks).empty()) full_disks.clear();
 }
 
 SpaceRequirement add_rack_parity_space(const pb::DatasetHeader& header, const ReplicaPlacement& placement,

@@ -25,8 +25,8 @@ std::string describe_rack_obstacle(const pb::DatasetHeader& header, const Worker
 bool needs_replicas_for_racks(const ManifestPointer& replaced, const WorkerMap& workers);
 
 // For the admission of a job. Throws RefusedError if `header` has keeps_rack_protection and such an obstacle, and
-// `replaced` survives the loss of a rack now. Clears `full_disks` if only they are the obstacle: the job needs them,
-// so its reservation waits for their space, or names the short ones.
+// `replaced` survives the loss of a rack now. If only `full_disks` are the obstacle, removes those that the job needs,
+// so that its reservation waits for their space, or names the short ones.
 void check_rack_protection(const pb::DatasetHeader& header, const ManifestPointer& replaced, const WorkerMap& workers,
                            DiskIdSet& full_disks);
 

@@ -238,6 +238,13 @@ void RpcDispatcher::close_stalled_connections(int max_check_count) {
   }
 }
 
+void RpcDispatcher::reset_unacknowledged_connections(Clock::duration timeout) {
+  for (const ServedConnection& served : connections_) {
+    if (const std::shared_ptr<Connection> connection = served.connection.lock())
+      connection->reset_if_unacknowledged(timeout);
+  }
+}
+
 void RpcDispatcher::set_listed_tokens(TokenSet tokens) {
   std::ranges::set_difference(listed_tokens_.value_or(TokenSet()), tokens,
                               std::inserter(revoked_tokens_, revoked_tokens_.end()));

@@ -46,6 +46,8 @@ class RpcDispatcher {
 
   // Implements close_stalled_callers().
   void close_stalled_connections(int max_check_count);
+  // Implements reset_unacknowledging_callers().
+  void reset_unacknowledged_connections(Clock::duration timeout);
 
  private:
   struct ServedConnection {

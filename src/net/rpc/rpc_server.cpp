@@ -27,4 +27,9 @@ void close_stalled_callers(Transport& transport, int max_check_count) {
       [&core, max_check_count] { core.get_service<RpcDispatcher>().close_stalled_connections(max_check_count); });
 }
 
+void reset_unacknowledging_callers(Transport& transport, Clock::duration timeout) {
+  TransportCore& core = transport.get_core();
+  core.loop.post([&core, timeout] { core.get_service<RpcDispatcher>().reset_unacknowledged_connections(timeout); });
+}
+
 }  // namespace pipesort::net

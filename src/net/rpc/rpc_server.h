@@ -77,4 +77,9 @@ void set_listed_tokens(Transport& transport, TokenSet tokens);
 // middle of a payload without moving a byte. That frees the buffers of its calls. Does not block. Thread-safe.
 void close_stalled_callers(Transport& transport, int max_check_count);
 
+// Resets the connection of each caller whose kernel has acknowledged no retransmitted segment for `timeout`. On a path
+// that loses only large packets, the caller cannot notice that itself. Call it periodically. Does not block.
+// Thread-safe.
+void reset_unacknowledging_callers(Transport& transport, Clock::duration timeout);
+
 }  // namespace pipesort::net

@@ -438,7 +438,6 @@ def test_load_is_refused_early_if_one_rack_lacks_room_for_its_parity(start_clust
         assert survives_rack_loss(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan gets the full disk with the reserved ones")
 def test_replacement_waits_for_the_space_of_a_rack_beside_a_full_disk(start_cluster):
     with use_small_disks(start_with_locations(start_cluster, "aaaabbb")) as cluster:
         cluster.put_bytes("history", RECORDS * 3)

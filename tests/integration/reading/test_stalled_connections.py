@@ -1,6 +1,5 @@
 """A connection that stalls, as behind a saturated uplink, is not the failure of a worker."""
 
-import subprocess
 import time
 from contextlib import closing
 
@@ -106,7 +105,6 @@ def test_job_outlasts_a_dead_connection_that_carries_records(start_cluster, dire
     cluster.run("verify", "data")
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="the reader's keepalives are answered")
 def test_read_outlasts_a_connection_that_loses_only_large_packets(cluster):
     """A worker reads like a client, but with a shorter failure_timeout. A probe that times out ends the wait too."""
     cluster.run("generate", "data", "--records", 1_500_000, "--replicas", 2)
