@@ -112,6 +112,7 @@ had left the decision to the reservation, and an import reserved only its data.
 
 **Fix.** The import reserves the parity too, as `generate` does (`test_load_is_refused_early_if_one_rack_lacks_room_for_its_parity`).
 
-**Open.** No fix was tried for two failures, which keep the old dataset. Each has an expected failure. A `put` with second replicas
-reserves no parity, and so still fails after its upload. A replacement is refused instead of waiting for a rack's reserved space
-if another disk is full, because `check_rack_protection` returns that disk to the plan too.
+A replacement was also refused instead of waiting for a rack's reserved space if another disk was full, because `check_rack_protection`
+returned that disk to the plan too. It now returns only the disks of racks without any other space.
+
+**Open.** A `put` with second replicas reserves no parity, and so still fails after its upload, which keeps the old dataset. It has an expected failure.
