@@ -115,4 +115,5 @@ had left the decision to the reservation, and an import reserved only its data.
 A replacement was also refused instead of waiting for a rack's reserved space if another disk was full, because `check_rack_protection`
 returned that disk to the plan too. It now returns only the disks of racks without any other space.
 
-**Open.** A `put` with second replicas reserves no parity, and so still fails after its upload, which keeps the old dataset. It has an expected failure.
+A `put` with second replicas reserved no parity, and failed after its upload. Each disk now reserves the larger of its part of the upload and
+its part of the encoded dataset. Their sum would refuse puts that fit, because the second replicas are optional.

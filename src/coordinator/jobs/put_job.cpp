@@ -387,13 +387,23 @@ class PutJob final : public Job {
   }
 
   SpaceRequirement plan_expected_space(const ReplicaPlacement& placement) const {
-    SpaceRequirement space;
+    SpaceRequirement upload_space;
+    SpaceRequirement first_replica_space;
     const std::uint64_t file_bytes = choose_record_count(placement) * request_.record_size();
     for (std::uint64_t index = 0; index * file_bytes < request_.expected_bytes(); ++index) {
-      for (const pb::Replica& replica : place_file(placement, index)) add_required_space(space, replica, file_bytes);
+      const std::vector<pb::Replica> replicas = place_file(placement, index);
+      add_required_space(first_replica_space, replicas.front(), file_bytes);
+      for (const pb::Replica& replica : replicas) add_required_space(upload_space, replica, file_bytes);
     }
-    // The second replicas of an upload with parity are kept only if there is ample room.
-    return is_duplicating_ ? space : add_rack_parity_space(header_, placement, context_.get_workers(), space);
+    // Each disk needs room for the upload, and for the published dataset, which has parity instead of second replicas.
+    for (const auto& [worker, encoded_bytes] :
+         add_rack_parity_space(header_, placement, context_.get_workers(), std::move(first_replica_space))) {
+      std::vector<std::uint64_t>& disk_bytes = upload_space[worker];
+      disk_bytes.resize(std::max(disk_bytes.size(), encoded_bytes.size()));
+      for (std::size_t index = 0; index < encoded_bytes.size(); ++index)
+        disk_bytes[index] = std::max(disk_bytes[index], encoded_bytes[index]);
+    }
+    return upload_space;
   }
 
   // A stream has no reservation, so each of its files needs room beside those that are still on their way.

@@ -423,8 +423,7 @@ def test_load_is_admitted_only_with_room_for_narrow_groups(small_cluster, comman
     assert survives_rack_loss(small_cluster)
 
 
-@pytest.mark.parametrize("command", ["import", pytest.param("put", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a put with second replicas reserves no parity"))])
+@pytest.mark.parametrize("command", ["import", "put"])
 def test_load_is_refused_early_if_one_rack_lacks_room_for_its_parity(start_cluster, command):
     """Each worker gets 20 MB of records, and at least as much parity."""
     with use_small_disks(start_with_locations(start_cluster, "aaabbb")) as cluster:

@@ -94,7 +94,8 @@ TEST(AggregationTest, ProofWithoutCountNoticesALostKeyWhoseSumIsZero) {
   std::vector<std::string> totals = combine_records(filter, "a 7b 5b-5c 0", kMiB, tally);
   ASSERT_EQ(totals.size(), 3);
   std::vector<Uint128> weights;
-  for (std::string& total : totals) weights.push_back(finish_totals(filter, total));
+  std::ranges::transform(totals, std::back_inserter(weights),
+                         [&](std::string& total) { return finish_totals(filter, total); });
   EXPECT_NO_THROW(prove_totals(tally.projected.checksum, weights[0] + weights[1] + weights[2]));
   EXPECT_THROW(prove_totals(tally.projected.checksum, weights[0] + weights[1]), ProofError);
   EXPECT_THROW(prove_totals(tally.projected.checksum, weights[0] + weights[2]), ProofError);
