@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/rpc/rpc_server.h"
 #include "net/transport/delay_monitor.h"
 #include "net/transport/message.h"
 #include "util/concurrency/wait.h"
@@ -119,6 +120,7 @@ void ControlLink::send_heartbeat(net::Channel& channel, bool is_periodic) {
   pb::Heartbeat& heartbeat = *message.mutable_heartbeat() = handler_.create_heartbeat(is_periodic);
   heartbeat.set_delay_seconds(static_cast<float>(transport_.get_delay_monitor().get_local_delay().count()));
   channel.send(message);
+  if (is_periodic) net::reset_unacknowledging_callers(transport_, get_timeout_fraction(kMaxTimeoutFactor));
 }
 
 std::unique_ptr<net::Channel> ControlLink::connect(const std::string& address) {

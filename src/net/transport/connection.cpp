@@ -3,6 +3,7 @@
 #include "net/security/audit_record.h"
 #include "net/transport/failure_timer.h"
 #include "net/transport/socket_options.h"
+#include "util/logging.h"
 #include "util/numeric.h"
 
 namespace pipesort::net {
@@ -300,6 +301,22 @@ bool Connection::is_waiting_for_peer() const { return is_reading_paused_ ? write
 
 std::chrono::milliseconds Connection::get_unanswered_time() {
   return reader_ ? net::get_unanswered_time(socket_.native_handle()) : std::chrono::milliseconds(0);
+}
+
+void Connection::reset_if_unacknowledged(Clock::duration timeout) {
+  const int count = reader_ ? get_retransmission_count(socket_.native_handle()) : 0;
+  const Clock::time_point now = Clock::now();
+  if (retransmission_.count == 0 || count < retransmission_.count ||
+      sent_byte_count_ != retransmission_.sent_byte_count)
+    retransmission_.start_time = now;
+  retransmission_.count = count;
+  retransmission_.sent_byte_count = sent_byte_count_;
+  if (now - retransmission_.start_time < timeout) return;
+  spdlog::warn("unacknowledged_connection_reset peer={} retransmission_count={}", quote_log_value(get_peer_name()),
+               count);
+  // A FIN would wait behind the lost segment.
+  run_guarded([this] { reset_on_close(socket_.native_handle()); });
+  close();
 }
 
 TransferSample Connection::sample_transfers(Clock::time_point now) {

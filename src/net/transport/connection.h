@@ -102,9 +102,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TransferSample sample_transfers(Clock::time_point now);
   // See net::get_unanswered_time(). Zero unless the connection is open.
   std::chrono::milliseconds get_unanswered_time();
+  // Resets the connection if the kernel has been retransmitting one segment at every call for `timeout`.
+  void reset_if_unacknowledged(Clock::duration timeout);
 
  private:
   struct Setup;
+  // The first of consecutive checks that have found a retransmission without any progress.
+  struct Retransmission {
+    Clock::time_point start_time;
+    std::uint64_t sent_byte_count = 0;
+    int count = 0;
+  };
   // The links that one direction of the connection passes.
   struct Route {
     Link* link = nullptr;
@@ -179,6 +187,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::uint64_t sent_byte_count_ = 0;
   bool is_writing_ = false;
   bool is_waiting_for_send_link_ = false;
+  Retransmission retransmission_;
   TransferSampler sampler_;
   bool is_paced_ = false;
   std::size_t shard_index_ = 0;

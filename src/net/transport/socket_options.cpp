@@ -98,6 +98,14 @@ std::chrono::milliseconds get_unanswered_time(int descriptor) {
   return std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
 }
 
+int get_retransmission_count(int descriptor) { return get_tcp_info(descriptor).tcpi_retransmits; }
+
+void reset_on_close(int descriptor) {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  if (setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &option, sizeof option) != 0)
+    throw UnavailableError("setsockopt SO_LINGER: {}", describe_errno());
+}
+
 void avoid_bbr(int descriptor) {
   // The kernel's names have at most 15 characters.
   std::array<char, 16> name{};

@@ -28,6 +28,12 @@ void detect_half_open_connection(int descriptor);
 // or a probe unanswered. A process that does not read, or is paused, causes no such silence.
 std::chrono::milliseconds get_unanswered_time(int descriptor);
 
+// Returns how often the oldest unacknowledged segment has timed out. Any acknowledgement of new bytes resets it.
+int get_retransmission_count(int descriptor);
+
+// Makes close() discard the unsent bytes and reset the connection. Throws UnavailableError.
+void reset_on_close(int descriptor);
+
 // Replaces BBR by CUBIC, or else by Reno, which by default is the only other algorithm that Linux allows without
 // CAP_NET_ADMIN. Logs one warning if both are forbidden. BBR does not slow down for drops, so several senders overflow
 // a switch port with it; see journal/exchange-flow-control.md. Other algorithms, such as DCTCP, stay.
