@@ -118,8 +118,6 @@ std::size_t File::transfer(IoDirection direction, std::uint64_t offset, std::spa
   const bool is_read = direction == IoDirection::kRead;
   const auto system_call = is_read ? &FileSystem::preadv : &FileSystem::pwritev;
   std::vector<iovec> vectors = make_io_vectors(path_, offset, spans);
-  std::unique_lock write_lock(tmpfs_write_mutex_, std::defer_lock);
-  if (!is_read && is_on_tmpfs()) write_lock.lock();
   std::size_t total_bytes = 0;
   for (std::span<iovec> pending = vectors; !pending.empty();) {
     const std::span<iovec> batch = pending.first(std::min<std::size_t>(pending.size(), IOV_MAX));

@@ -91,8 +91,7 @@ class File {
   std::atomic<std::uint64_t> huge_page_end_ = 0;
   mutable std::once_flag file_system_query_;
   mutable bool is_on_tmpfs_ = false;
-  // tmpfs runs one write to a file at a time, and the others would spin in the kernel.
-  std::mutex tmpfs_write_mutex_;
+
   Mutex sync_mutex_;
   int sync_error_number_ GUARDED_BY(sync_mutex_) = 0;
 };

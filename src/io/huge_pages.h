@@ -5,7 +5,7 @@
 #include "util/numeric.h"
 
 // tmpfs allocates 4 KiB pages while it holds a file's lock, which limits the writes to one file to 1 to 2 GB/s. Writes
-// into existing huge pages are four times as fast; see journal/many-cores.md.
+// into existing huge pages are four times as fast; see journal/buckets-in-memory.md.
 namespace pipesort::io {
 
 // The size of one allocation. It counts toward the resident set of the process during the call.

@@ -30,10 +30,8 @@ constexpr std::size_t kMaxUnsplitBytes = kMiB;
 constexpr std::uint64_t kMinPreallocatedRequestCount = 8;
 constexpr std::uint64_t kMaxPreallocatedBytes = 256 * kMiB;
 constexpr std::uint64_t kFreeBytesPerPreallocatedByte = 64;
-// Several requests can then allocate an extent at once. A shorter file would leave most of them unused.
+// The other requests write into these while one allocates the next. A shorter file would leave most of them unused.
 constexpr std::uint64_t kHugePageLookaheadBytes = 4 * kHugePageExtentBytes;
-// A slower disk on tmpfs is emulated, and not limited by the kernel.
-constexpr double kMinHugePageRate = 1e9;
 
 // Releases the operation's file and memory first, so that a caller who sees the result can reuse them.
 void complete_operation(DiskOperation operation, const DiskResult& result) {
@@ -115,10 +113,9 @@ void DiskDispatcher::run_next_operation(MutexLock& lock) {
   const auto running = running_.insert(running_.end(), {std::move(selection.operation), selection.needs_seek, now});
   ++busy_thread_count_;
   request_thread();
-  const Preallocation preallocation = choose_preallocation(running->operation.request);
+  const bool preallocates = running->operation.request.may_preallocate && statistics_.calibrated_rates.is_hard_disk();
   const std::stop_token failure_stop = stop_source_.get_token();
-  const DiskResult result =
-      run_unlocked(lock, [&] { return execute(running->operation, preallocation, failure_stop); });
+  const DiskResult result = run_unlocked(lock, [&] { return execute(running->operation, preallocates, failure_stop); });
   record_completion(*running, result);
   DiskOperation operation = std::move(running->operation);
   running_.erase(running);
@@ -134,21 +131,18 @@ void DiskDispatcher::run_next_operation(MutexLock& lock) {
   has_resumed_ = has_answered && !failure_.empty();
 }
 
-DiskDispatcher::Preallocation DiskDispatcher::choose_preallocation(const DiskRequest& request) const {
-  const pb::DiskRates& rates = statistics_.calibrated_rates;
-  if (!request.may_preallocate) return Preallocation::kNone;
-  if (rates.is_hard_disk()) return Preallocation::kExtents;
-  return uses_huge_pages_ && rates.read_bytes_per_second() > kMinHugePageRate ? Preallocation::kHugePages
-                                                                              : Preallocation::kNone;
+void DiskDispatcher::add_huge_pages_ahead(const DiskOperation& operation) {
+  const std::unique_lock lock(huge_page_mutex_, std::try_to_lock);
+  const std::uint64_t end = operation.request.offset + operation.size;
+  if (lock) operation.request.file->try_add_huge_pages(end, end + std::min(end, kHugePageLookaheadBytes));
 }
 
-DiskResult DiskDispatcher::execute(const DiskOperation& operation, Preallocation preallocation,
+DiskResult DiskDispatcher::execute(const DiskOperation& operation, bool preallocates,
                                    const std::stop_token& failure_stop) {
   try {
     throw_if_cancelled(operation.request.stop);
-    if (preallocation == Preallocation::kExtents) preallocate_ahead(operation);
-    if (const std::uint64_t end = operation.request.offset + operation.size; preallocation == Preallocation::kHugePages)
-      operation.request.file->try_add_huge_pages(end, end + std::min(end, kHugePageLookaheadBytes));
+    if (preallocates) preallocate_ahead(operation);
+    if (uses_huge_pages_ && operation.request.may_preallocate) add_huge_pages_ahead(operation);
     return {.transferred_bytes = device_->execute(operation, failure_stop)};
   } catch (const DiskFailedError& error) {
     return classify_device_error(operation, error);

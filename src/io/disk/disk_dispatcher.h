@@ -73,9 +73,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   Statistics get_statistics() const;
 
  private:
-  enum class Preallocation : std::uint8_t { kNone, kExtents, kHugePages };
-
-  Preallocation choose_preallocation(const DiskRequest& request) const REQUIRES(mutex_);
+  void add_huge_pages_ahead(const DiskOperation& operation);
   struct RunningOperation {
     // Its callback is empty if the failure of the disk has already been reported to it.
     DiskOperation operation;
@@ -92,7 +90,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   void request_thread() REQUIRES(mutex_);
   void run_thread();
   void run_next_operation(MutexLock& lock) REQUIRES(mutex_);
-  DiskResult execute(const DiskOperation& operation, Preallocation preallocation, const std::stop_token& failure_stop);
+  DiskResult execute(const DiskOperation& operation, bool preallocates, const std::stop_token& failure_stop);
   // Blocks. Extends the file beyond a write that would otherwise extend it.
   void preallocate_ahead(const DiskOperation& operation);
   DiskResult classify_device_error(const DiskOperation& operation, const DiskFailedError& error);
@@ -120,6 +118,8 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   const std::size_t max_queue_depth_;
   // See DiskOptions.
   const bool uses_huge_pages_;
+  // Held by the one request that allocates them.
+  std::mutex huge_page_mutex_;
   std::stop_source shutdown_source_;
 
   mutable Mutex mutex_;

@@ -114,6 +114,17 @@ record::SortKeyFormat make_output_format(const FileSortOptions& options) {
   return {options.filter->get_output_schema().record_size(), options.filter->project_key()};
 }
 
+FileScanner::Options make_scan_options(const MemoryPlan& plan, bool may_reread, const record::RecordFilter* filter,
+                                       ProgressReporter& progress) {
+  return {.chunk_record_count = plan.chunk_record_count,
+          .batch_record_count = plan.batch_record_count,
+          .thread_count = plan.thread_count,
+          .sample_bytes = may_reread && plan.chunk_record_count == plan.batch_record_count ? plan.sample_bytes : 0,
+          .report_chunk = std::bind_front(&ProgressReporter::add_read_records, &progress),
+          .filter = filter,
+          .combiner_bytes = plan.combiner_bytes};
+}
+
 // Runs the first pass, and then closes `kept_counts`. On tmpfs, preallocating the output takes a third of the whole
 // sort's time, so `preallocate` runs beside it.
 record::FilterTally scan_input(FileScanner& scanner, BlockingQueue<std::uint64_t>& kept_counts,
@@ -185,7 +196,7 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   const bool is_encoded = is_stream || options.conversion.create_sink;
   const MemoryPlan plan =
       plan_memory(options, format, input.get_record_count().value_or(0), !is_encoded && is_on_tmpfs(file_disk));
-  io::DiskSet run_disks(list_disks(targets.temp_directories, options.memory_bytes >= io::kMinMemoryForHugePages));
+  io::DiskSet run_disks(list_disks(targets.temp_directories, plan.has_huge_run_pages));
   set_tmpfs_rates(run_disks);
   const std::uint64_t run_bytes = has_record_count ? estimate_run_bytes(format, plan.store) : 0;
   validate_free_space(file_disk, is_encoded ? 0 : record_count * record_size, run_disks, run_bytes);
@@ -207,26 +218,20 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
     return &encoded_output.emplace(std::move(output_options), options.conversion.create_sink,
                                    std::move(targets.output_stream), file_disk, buffers);
   };
-  const bool may_reread = run_bytes > 0 && plan.chunk_record_count == plan.batch_record_count &&
-                          !has_dedicated_run_disks(run_disks, input, is_stream ? nullptr : &file_disk);
+  const bool may_reread = run_bytes > 0 && !has_dedicated_run_disks(run_disks, input, is_stream ? nullptr : &file_disk);
   BlockingQueue<std::uint64_t> kept_counts;
-  FileScanner scanner(
-      {plan.chunk_record_count, plan.batch_record_count, plan.thread_count, may_reread ? plan.sample_bytes : 0,
-       std::bind_front(&ProgressReporter::add_read_records, &progress), filter,
-       [&](std::uint64_t count) { kept_counts.push(count); }, plan.combiner_bytes},
-      input, format, file_disk, buffers, arena, store);
+  FileScanner::Options scan_options = make_scan_options(plan, may_reread, filter, progress);
+  scan_options.report_kept_records = [&](std::uint64_t count) { kept_counts.push(count); };
+  FileScanner scanner(std::move(scan_options), input, format, file_disk, buffers, arena, store);
 
   OutputSink* output = nullptr;
-  const record::FilterTally tally = scan_input(
-      scanner, kept_counts,
-      [&](const std::stop_token& thread_stop) {
-        if (!has_record_count && filter == nullptr) return;
-        output = create_output(record_count);
-        while (const std::optional<std::uint64_t> count = kept_counts.pop(thread_stop)) {
-          if (output_file) output_file->reserve_records(*count);
-        }
-      },
-      stop);
+  const auto preallocate = [&](const std::stop_token& thread_stop) {
+    if (has_record_count || filter != nullptr) output = create_output(record_count);
+    while (const std::optional<std::uint64_t> count = kept_counts.pop(thread_stop)) {
+      if (output_file) output_file->reserve_records(*count);
+    }
+  };
+  const record::FilterTally tally = scan_input(scanner, kept_counts, preallocate, stop);
   const record::UnmatchedKeys unmatched_keys =
       filter != nullptr ? filter->check_omitted_keys() : record::UnmatchedKeys();
   if (output == nullptr) {

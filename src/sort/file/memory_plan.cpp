@@ -37,15 +37,17 @@ MemoryPlan divide_memory(const FileSortOptions& options, const record::SortKeyFo
       has_sums ? subtract_saturating(options.memory_bytes, kProcessOverheadBytes) / kCombinerDivisor : 0;
   const std::size_t filter_bytes =
       options.filter != nullptr ? options.filter->get_memory_bytes(options.thread_count) + combiner_bytes : 0;
+  const bool has_huge_run_pages = huge_page_thread_count > 1 && options.temp_directories.size() <= 1;
   const std::size_t overhead_bytes = kProcessOverheadBytes + kKeyCopyCount * format.get_sort_key_size() +
                                      options.conversion.memory_bytes + filter_bytes +
-                                     huge_page_thread_count * io::kHugePageExtentBytes;
+                                     (huge_page_thread_count + (has_huge_run_pages ? 1 : 0)) * io::kHugePageExtentBytes;
   const std::size_t usable_bytes = options.memory_bytes - std::min(options.memory_bytes, overhead_bytes);
   const std::size_t target_batch_bytes = std::clamp(usable_bytes / 100, kMinBatchBytes, kMaxBatchBytes);
   const std::size_t tagged_size = format.get_tagged_size();
   MemoryPlan plan{.chunk_record_count = divide_rounding_up(std::min(target_batch_bytes, max_chunk_bytes), tagged_size),
                   .batch_record_count = divide_rounding_up(target_batch_bytes, tagged_size),
-                  .huge_page_thread_count = huge_page_thread_count};
+                  .huge_page_thread_count = huge_page_thread_count,
+                  .has_huge_run_pages = has_huge_run_pages};
   const std::size_t batch_bytes = plan.batch_record_count * tagged_size;
   plan.buffer_size =
       round_up(std::max(plan.chunk_record_count * tagged_size, options.record_size), kIoAlignment) + 2 * kIoAlignment;

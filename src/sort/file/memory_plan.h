@@ -19,6 +19,8 @@ struct MemoryPlan {
   std::size_t combiner_bytes = 0;
   // The threads that may allocate huge pages for an output on tmpfs. May be zero.
   std::size_t huge_page_thread_count = 0;
+  // Whether there is memory to allocate them for the runs too.
+  bool has_huge_run_pages = false;
   RunStoreSettings store;
 
   std::size_t get_arena_bytes() const {

@@ -13,35 +13,7 @@ namespace pipesort::sort {
 
 // The records of all runs in one key range, as RunMerger::cut_slice() finds them. Not thread-safe, but the slices of
 // one merger may be used on different threads, and released in any order.
-class SliceRecords {
- public:
-  std::size_t get_record_count() const { return record_count_; }
-
-  // Frees the pages that the slice has used up, as soon as all earlier slices have been released too.
-  void release_pages() {
-    if (used_pages_) ++*release_barrier_;
-    used_pages_.reset();
-  }
-
- private:
-  friend class MergeSlice;
-  friend class RunMerger;
-
-  struct UsedPages {
-    std::vector<Buffer> pages;
-    // The pages of the next slice may also hold records of this one.
-    std::shared_ptr<UsedPages> next;
-  };
-
-  std::vector<Bytes> raw_ranges_;
-  std::vector<PackedRange> packed_ranges_;
-  std::size_t record_count_ = 0;
-  std::shared_ptr<UsedPages> used_pages_;
-  std::atomic<std::uint64_t>* release_barrier_ = nullptr;
-};
-
-// A slice with the memory to sort it. Not thread-safe.
-class MergeSlice : public SliceRecords {
+class MergeSlice {
  public:
   // `context` must outlive the slice. Slices that exist at the same time need different thread indexes.
   MergeSlice(const SortContext& context, std::size_t thread_index)
@@ -50,8 +22,7 @@ class MergeSlice : public SliceRecords {
         sorter_(context.format),
         packed_sorter_(packing_, buffer_, sorter_) {}
 
-  // The previous pages must have been released.
-  void assign_records(SliceRecords records) { SliceRecords::operator=(std::move(records)); }
+  std::size_t get_record_count() const { return record_count_; }
 
   // Replaces the slice by some of the sealed `buckets`.
   void assign_buckets(const ResidentBuckets& buckets, const ResidentBuckets::Group& group) {
@@ -78,11 +49,30 @@ class MergeSlice : public SliceRecords {
     return sorter_.sort();
   }
 
+  // Frees the pages that the slice has used up, as soon as all earlier slices have been released too.
+  void release_pages() {
+    if (used_pages_) ++*release_barrier_;
+    used_pages_.reset();
+  }
+
  private:
+  friend class RunMerger;
+
+  struct UsedPages {
+    std::vector<Buffer> pages;
+    // The pages of the next slice may also hold records of this one.
+    std::shared_ptr<UsedPages> next;
+  };
+
   const RecordPacking& packing_;
   const MutableBytes buffer_;
   RecordSorter sorter_;
   PackedSorter packed_sorter_;
+  std::vector<Bytes> raw_ranges_;
+  std::vector<PackedRange> packed_ranges_;
+  std::size_t record_count_ = 0;
+  std::shared_ptr<UsedPages> used_pages_;
+  std::atomic<std::uint64_t>* release_barrier_ = nullptr;
 };
 
 }  // namespace pipesort::sort

@@ -44,7 +44,7 @@ std::optional<MergeLimit> ParallelMerge::merge_below(const MergeLimit& limit, co
   }
   merge_on_threads(threads, [&](MergeSlice& slice) {
     spiller_.report_merge_progress(prefetcher->get_held_page_count());
-    return take_cut_slice(*merger, slice, threads.get_stop_token());
+    return cut_slice(*merger, slice);
   });
   report_.read_wait_seconds += prefetcher->get_wait_seconds();
   report_.merge_seconds -= prefetcher->get_wait_seconds();
@@ -141,35 +141,16 @@ void ParallelMerge::merge_slices(const SliceSource& take_slice, std::size_t thre
   report_.sink_wait_seconds += times.sink_wait_seconds;
 }
 
-// Returns nothing at the end. A thread goes on cutting while the others take its slices, because a change of the thread
-// costs a wake-up, and moves the merger's state to another CPU cache.
-std::optional<ParallelMerge::SlicePosition> ParallelMerge::take_cut_slice(RunMerger& merger, MergeSlice& slice,
-                                                                          const std::stop_token& stop) {
-  const std::size_t max_count = std::max<std::size_t>(context_.merge_thread_count / 2, 1);
-  MutexLock lock(cut_mutex_);
-  wait_until(slice_cut_, lock, stop, [&]() REQUIRES(cut_mutex_) { return !cut_slices_.empty() || !is_cutting_; });
-  if (!is_cutting_ && cut_slices_.size() <= max_count / 2) {
-    // The flag stays set after an exception, which keeps the other threads out of the merger.
-    is_cutting_ = true;
-    while (!has_ended_ && cut_slices_.size() < max_count) cut_slice(lock, merger);
-    is_cutting_ = false;
-    slice_cut_.notify_all();
-  }
-  if (cut_slices_.empty()) return std::nullopt;
-  slice.assign_records(std::move(cut_slices_.front()));
-  cut_slices_.pop_front();
-  return advance_position(slice.get_record_count());
-}
-
-void ParallelMerge::cut_slice(MutexLock& lock, RunMerger& merger) {
+// Returns nothing at the end.
+std::optional<ParallelMerge::SlicePosition> ParallelMerge::cut_slice(RunMerger& merger, MergeSlice& slice) {
+  const MutexLock lock(cut_mutex_);
+  // The flag stays set after an exception, which keeps the other threads out of the merger.
+  if (std::exchange(has_ended_, true)) return std::nullopt;
   const Stopwatch stopwatch;
-  SliceRecords records;
-  const bool is_cut = run_unlocked(lock, [&] { return try_read_runs([&] { merger.cut_slice(records); }); });
-  has_ended_ = !is_cut || merger.is_finished();
-  if (!is_cut) return;
+  if (!try_read_runs([&] { merger.cut_slice(slice); })) return std::nullopt;
   report_.merge_seconds += stopwatch.get_seconds();
-  cut_slices_.push_back(std::move(records));
-  slice_cut_.notify_one();
+  has_ended_ = merger.is_finished();
+  return advance_position(slice.get_record_count());
 }
 
 ParallelMerge::SlicePosition ParallelMerge::advance_position(std::size_t record_count) {

@@ -17,9 +17,9 @@ struct MergeReport {
   double sink_wait_seconds = 0;
 };
 
-// Merges the runs of a spiller into a sink, on StoreGeometry::merge_thread_count threads. One at a time cuts the
-// next slices from one RunMerger, so the reads are those of a single merge. Each sorts, copies and checks the slices
-// that it takes; see journal/merge-cpu-and-threads.md. Its functions throw ProofError, CorruptionError, IoError,
+// Merges the runs of a spiller into a sink, on StoreGeometry::merge_thread_count threads. They take turns to cut the
+// next slice from one RunMerger, so the reads are those of a single merge. Each then sorts, copies and checks its
+// slice; see journal/merge-cpu-and-threads.md. Its functions throw ProofError, CorruptionError, IoError,
 // CancelledError, and the errors of the sink. Not thread-safe.
 class ParallelMerge {
  public:
@@ -62,8 +62,7 @@ class ParallelMerge {
   void merge_on_threads(ThreadGroup& threads, const SliceSource& take_slice);
   void merge_slices(const SliceSource& take_slice, std::size_t thread_index, const std::stop_token& stop);
   SlicePosition advance_position(std::size_t record_count) REQUIRES(cut_mutex_);
-  std::optional<SlicePosition> take_cut_slice(RunMerger& merger, MergeSlice& slice, const std::stop_token& stop);
-  void cut_slice(MutexLock& lock, RunMerger& merger) REQUIRES(cut_mutex_);
+  std::optional<SlicePosition> cut_slice(RunMerger& merger, MergeSlice& slice);
   bool try_read_runs(const std::function<void()>& read_runs);
   MergeLimit end_output_at(const std::byte* last_record);
   std::uint64_t reserve_output(std::uint64_t slice_index, UniqueFilter::Selection& selection,
@@ -81,10 +80,7 @@ class ParallelMerge {
   std::optional<UniqueFilter> unique_filter_;
 
   Mutex cut_mutex_;
-  std::condition_variable_any slice_cut_;
-  bool is_cutting_ GUARDED_BY(cut_mutex_) = false;
   bool has_ended_ GUARDED_BY(cut_mutex_) = false;
-  std::deque<SliceRecords> cut_slices_ GUARDED_BY(cut_mutex_);
   SlicePosition next_position_ GUARDED_BY(cut_mutex_);
   // The merge threads change it under cut_mutex_, and the owner while none of them runs.
   MergeReport report_;

@@ -32,7 +32,7 @@ RunMerger::RunMerger(const SortContext& context, std::span<MemoryRun> memory_run
       unpacked_pivots_(context.packing.is_enabled ? cursors_.size() * context.layout.tagged_size : 0),
       tree_(load_first_pivots(), {this}) {}
 
-void RunMerger::cut_slice(SliceRecords& slice) {
+void RunMerger::cut_slice(MergeSlice& slice) {
   throw_if_cancelled(stop_);
   begin_slice(slice);
   if (prefetcher_ != nullptr) prefetcher_->submit_reads();
@@ -53,7 +53,7 @@ void RunMerger::cut_slice(SliceRecords& slice) {
   }
 }
 
-void RunMerger::take_records_through(const Pivot& bound, SliceRecords& slice) {
+void RunMerger::take_records_through(const Pivot& bound, MergeSlice& slice) {
   last_bound_.resize(context_.layout.tagged_size);
   if (bound.parts.body != nullptr) {
     context_.packing.unpack(bound.parts, last_bound_.data());
@@ -69,12 +69,11 @@ void RunMerger::take_records_through(const Pivot& bound, SliceRecords& slice) {
   take_records_before_pivots(bound_window, is_taken, slice);
 }
 
-void RunMerger::begin_slice(SliceRecords& slice) {
+void RunMerger::begin_slice(MergeSlice& slice) {
   slice.raw_ranges_.clear();
   slice.packed_ranges_.clear();
-  slice.packed_ranges_.reserve(context_.packing.is_enabled ? 2 * cursors_.size() : 0);
   slice.record_count_ = 0;
-  slice.used_pages_ = std::make_shared<SliceRecords::UsedPages>();
+  slice.used_pages_ = std::make_shared<MergeSlice::UsedPages>();
   if (const auto previous_pages = last_used_pages_.lock()) previous_pages->next = slice.used_pages_;
   slice.release_barrier_ = &release_barrier_;
   ++release_barrier_;
@@ -113,7 +112,7 @@ bool RunMerger::is_winner_below_limit() {
          limit_.admits(get_pivot_record(index));
 }
 
-bool RunMerger::can_extend(const SliceRecords& slice) {
+bool RunMerger::can_extend(const MergeSlice& slice) {
   if (2 * slice.record_count_ >= slice_record_count_ || !is_winner_below_limit()) return false;
   // A slice that holds pages must not wait for more.
   const Cursor& cursor = cursors_[tree_.get_winner_index()];
@@ -167,7 +166,7 @@ const std::byte* RunMerger::get_raw_record(const Block& block, std::size_t index
   __builtin_prefetch(view.get_body(context_.packing, index + 1));
 }
 
-void RunMerger::advance_winner(SliceRecords& slice) {
+void RunMerger::advance_winner(MergeSlice& slice) {
   Cursor& cursor = cursors_[tree_.get_winner_index()];
   if (cursor.block->position.index == cursor.block->record_count) {
     slice.used_pages_->pages.push_back(std::move(cursor.block->page));
@@ -216,7 +215,7 @@ void RunMerger::decompress_first_block(MemoryRun& run) {
   }
 }
 
-void RunMerger::take_records(Block& block, BlockPosition end, SliceRecords& slice) const {
+void RunMerger::take_records(Block& block, BlockPosition end, MergeSlice& slice) const {
   const std::size_t count = end.index - block.position.index;
   if (count == 0) return;
   if (block.encoding == BlockEncoding::kRaw) {
@@ -250,7 +249,7 @@ RunMerger::Search RunMerger::begin_search(const Cursor& cursor, std::uint64_t bo
 // Takes the records that precede their run's pivot and satisfy `is_taken`, which compares them with a bound that no
 // pivot is below. The binary searches of all runs advance together, so that their cache misses overlap.
 template <typename IsTaken>
-void RunMerger::take_records_before_pivots(Uint128 bound_window, IsTaken is_taken, SliceRecords& slice) {
+void RunMerger::take_records_before_pivots(Uint128 bound_window, IsTaken is_taken, MergeSlice& slice) {
   const std::uint64_t bound_prefix = context_.packing.get_prefix(bound_window);
   searches_.clear();
   for (const Cursor& cursor : cursors_) {

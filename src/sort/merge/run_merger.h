@@ -27,7 +27,7 @@ class RunMerger {
 
   // Replaces `slice` by the next one, which may be empty. It may wait for the pages of earlier slices that other
   // threads have not released yet. Throws ProofError if two records with one sort key differ.
-  void cut_slice(SliceRecords& slice);
+  void cut_slice(MergeSlice& slice);
 
   bool is_finished() const { return is_finished_; }
   // Returns the highest tagged record of the slices so far, or nothing. It also holds after cut_slice() has thrown, but
@@ -76,17 +76,17 @@ class RunMerger {
   void prefetch_record(const Block& block, std::size_t index) const;
   std::uint64_t load_pivot(Cursor& cursor);
   const std::byte* get_pivot_record(std::size_t cursor_index);
-  void advance_winner(SliceRecords& slice);
+  void advance_winner(MergeSlice& slice);
   void decompress_first_block(MemoryRun& run);
-  void begin_slice(SliceRecords& slice);
+  void begin_slice(MergeSlice& slice);
   void prefetch_cursors() const;
   bool is_winner_below_limit();
-  bool can_extend(const SliceRecords& slice);
-  void take_records(Block& block, BlockPosition end, SliceRecords& slice) const;
-  void take_records_through(const Pivot& bound, SliceRecords& slice);
+  bool can_extend(const MergeSlice& slice);
+  void take_records(Block& block, BlockPosition end, MergeSlice& slice) const;
+  void take_records_through(const Pivot& bound, MergeSlice& slice);
   Search begin_search(const Cursor& cursor, std::uint64_t bound_prefix) const;
   template <typename IsTaken>
-  void take_records_before_pivots(Uint128 bound_window, IsTaken is_taken, SliceRecords& slice);
+  void take_records_before_pivots(Uint128 bound_window, IsTaken is_taken, MergeSlice& slice);
 
   const SortContext& context_;
   Prefetcher* const prefetcher_;
@@ -98,7 +98,7 @@ class RunMerger {
   const std::size_t slice_record_count_;
   const std::size_t pivot_stride_;
   std::vector<Search> searches_;
-  std::weak_ptr<SliceRecords::UsedPages> last_used_pages_;
+  std::weak_ptr<MergeSlice::UsedPages> last_used_pages_;
   // Incremented before a slice is released, and after last_used_pages_ is locked. A lock() that fails is a relaxed
   // load, and would not order the reads of the released slice before the reuse of pages that it shared with the next
   // one.

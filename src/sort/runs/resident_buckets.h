@@ -13,7 +13,7 @@
 namespace pipesort::sort {
 
 // Holds the records of a store that fit in its pool as *buckets*: key ranges that fit in the CPU cache. A record is
-// copied once to its bucket and sorted once, whereas runs sort it twice; see journal/many-cores.md.
+// copied once to its bucket and sorted once, whereas runs sort it twice; see journal/buckets-in-memory.md.
 //
 // The bounds are quantiles of the first batch. If its keys are too frequent, or later batches overflow a bucket or the
 // pool, the buckets are *closed*, and drain() turns their records back into batches. Thread-safe.
