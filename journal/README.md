@@ -70,6 +70,7 @@ called the accumulator.
 - [cpu-cost](cpu-cost.md): Where a sort's CPU time goes.
 - [cpu-at-full-rates](cpu-at-full-rates.md): The CPU time with TLS at the real rates.
 - [cpu-limits](cpu-limits.md): What limits the CPU time, and cures that gained nothing. **Partly removed.** libgcrypt has been removed.
+- [buckets-in-memory](buckets-in-memory.md): One sort instead of two for records that fit, huge pages on tmpfs, and the roofline after both.
 - [many-cores](many-cores.md): Parallel spills, the serial parts of the merge, and the roofline of a sort on tmpfs.
 - [sort-file-on-tmpfs](sort-file-on-tmpfs.md): Why `sort-file` had become slower in memory.
 

@@ -131,10 +131,7 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
                                              config.disks.size()));
   }
   config.thread_count = table.get_integer("threads", 1, kMaxThreadCount, get_cpu_count());
-  for (io::DiskOptions& disk : config.disks) {
-    disk.max_queue_depth = kQueueDepthPerThread * config.thread_count;
-    disk.uses_huge_pages = config.memory_bytes >= io::kMinMemoryForHugePages;
-  }
+  for (io::DiskOptions& disk : config.disks) disk.max_queue_depth = kQueueDepthPerThread * config.thread_count;
   config.link_bytes_per_second = emulation.get_rate("link_bandwidth", 0);
   if (emulation.contains("link_file")) config.link_file = emulation.get_path("link_file");
   if (emulation.contains("uplink_file")) config.uplink_file = emulation.get_path("uplink_file");

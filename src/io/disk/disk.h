@@ -19,8 +19,6 @@ namespace pipesort::io {
 
 class DiskDispatcher;
 
-inline constexpr std::size_t kMinMemoryForHugePages = 448 * kMiB;
-
 struct DiskOptions {
   std::filesystem::path directory;
   // Empty for a real disk. Otherwise the file that configures the emulation; see io/disk_emulation.h.
@@ -29,8 +27,9 @@ struct DiskOptions {
   Seconds io_timeout{60};
   // Limits the requests that run at a time, and so their threads, to fewer than the device could take.
   std::size_t max_queue_depth = SIZE_MAX;
-  // Large files on tmpfs grow by huge pages. Each running write may then add io::kHugePageExtentBytes to the resident
-  // set of the process, so it is for those with at least kMinMemoryForHugePages.
+  // Large files on tmpfs grow by huge pages, which adds up to kHugePageExtentBytes to the resident set. It gains for
+  // one file that takes all writes, as in sort-file, but not for the many files of a worker; see
+  // journal/buckets-in-memory.md.
   bool uses_huge_pages = false;
 };
 
