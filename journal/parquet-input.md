@@ -47,3 +47,11 @@ wrong and the pieces read twice. The sample instead returns the row count of eac
 
 docs/parquet.md has the timings. Imports miss 1.25 times the bound on workers with 256 MiB, where the helpers leave room for
 three streams with small stripes.
+
+## Other writers' files
+
+85 files of apache/parquet-testing went through `sort-file` without a schema. Two had empty data pages, which Arrow reports
+like the end of a column, and which pyarrow 25 reads as a table without rows; the helper now continues behind them. Null keys
+needed `blanks-first`. The others that are refused are corrupt on purpose, have lists, or have types such as FLOAT16 or newer than Arrow 25.
+One has a row count of zero in its footer, beside row groups with rows. Of 299 single flipped bits in a file with page checksums, each
+gave exit code 2 or the right output.

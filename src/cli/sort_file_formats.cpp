@@ -99,6 +99,9 @@ void SortFileFormats::infer_parquet_records(const std::vector<record::InputSourc
   } else {
     schema = record::infer_parquet_schema(inputs, stop).value_or(schema);
     decoding.set_schema(schema);
+    // Nulls sort first, as they do in whole rows.
+    key = record::resolve_key_names(schema, key);
+    for (pb::KeyField& field : key) field.set_blanks_first(record::convert_key_field(field).has_decimal_digits());
   }
 }
 

@@ -115,9 +115,13 @@ class ChunkDecoder {
     values_.resize(row_count * header_.value_size);
     characters_.clear();
     value_count_ = 0;
-    for (std::size_t count = 0; count < row_count;) {
+    // Arrow reports an empty page like the end of the chunk, but continues behind it.
+    constexpr std::size_t kMaxEmptyPageCount = 1000;
+    for (std::size_t count = 0, empty_count = 0; count < row_count;) {
       const std::int64_t read_count = read_page_rows(row_count - count, levels_.empty() ? nullptr : &levels_[count]);
-      if (read_count <= 0) throw std::runtime_error("column " + get_name() + " has fewer rows than its row group");
+      empty_count = read_count > 0 ? 0 : empty_count + 1;
+      if (empty_count > kMaxEmptyPageCount)
+        throw std::runtime_error("column " + get_name() + " has fewer rows than its row group");
       count += read_count;
     }
     part.clear();
@@ -203,9 +207,9 @@ class ChunkDecoder {
   std::vector<parquet::FixedLenByteArray> fixed_arrays_;
 };
 
-class FileReader {
+class RequestHandler {
  public:
-  explicit FileReader(Connection& connection) : connection_(connection) {}
+  explicit RequestHandler(Connection& connection) : connection_(connection) {}
 
   void answer_message(MessageType type, PartReader body) {
     pool_.reset();
@@ -272,7 +276,7 @@ class FileReader {
 
 void read_parquet_files(std::FILE* input, std::FILE* output) {
   Connection connection(input, output);
-  FileReader reader(connection);
+  RequestHandler reader(connection);
   while (!is_at_end(input)) {
     const auto header = read_value<MessageHeader>(input);
     check_version(header.version);

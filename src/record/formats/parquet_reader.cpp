@@ -123,7 +123,7 @@ MessageType ParquetReader::receive_message(const std::stop_token& stop) {
                            replace_invalid_utf8(reason.substr(0, reason.find('\n'))));
 }
 
-void ParquetReader::select(std::vector<parquet_protocol::SelectedColumn> columns, RowGroupRange row_groups,
+void ParquetReader::select(std::span<const parquet_protocol::SelectedColumn> columns, RowGroupRange row_groups,
                            std::size_t max_row_count) {
   columns_.clear();
   std::size_t row_bytes = 1;

@@ -62,7 +62,7 @@ class ParquetReader {
   // Reads the footer. Error messages begin with `name`. `file` must exist until the last read_batch().
   const ParquetMetadata& open(std::string name, RandomAccessFile& file, const std::stop_token& stop);
   // Sets what read_batch() returns, in the order of `columns`.
-  void select(std::vector<parquet_protocol::SelectedColumn> columns, RowGroupRange row_groups,
+  void select(std::span<const parquet_protocol::SelectedColumn> columns, RowGroupRange row_groups,
               std::size_t max_row_count);
   // Returns nothing at the end.
   std::optional<ColumnBatch> read_batch(const std::stop_token& stop);

@@ -47,9 +47,9 @@ std::size_t count_useful_streams(const pb::NodeHardware& hardware, std::size_t t
   double bytes_per_second = 0;
   for (const pb::DiskRates& disk : hardware.disks()) bytes_per_second += disk.read_bytes_per_second();
   if (bytes_per_second == 0) return kMaxObjectRequestCount;
-  return static_cast<std::size_t>(std::clamp<double>(
-      std::max<double>(std::ceil(bytes_per_second / kConnectionBytesPerSecond), task_bytes / kMaxExportReaderBytes), 2,
-      kMaxObjectRequestCount));
+  const auto saturating_count = static_cast<std::size_t>(std::ceil(bytes_per_second / kConnectionBytesPerSecond));
+  return std::clamp<std::size_t>(std::max(saturating_count, task_bytes / kMaxExportReaderBytes), 2,
+                                 kMaxObjectRequestCount);
 }
 
 UploadStreams plan_upload_streams(const TaskRun& run, std::size_t connection_bytes) {

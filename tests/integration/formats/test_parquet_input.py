@@ -181,6 +181,7 @@ def test_own_output_gives_the_same_values_without_a_schema(tmp_path, seed):
 def test_schema_is_derived_from_the_columns(tmp_path):
     path = write_duckdb_file(tmp_path / "a.parquet", ALL_TYPES_QUERY)
     assert sort_to_rows(tmp_path, path) == parse_csv(ALL_TYPES_CSV.encode())
+    assert [row[0] for row in sort_to_rows(tmp_path, path, key="price")] == ["id", "3", "2", "1"]
 
 
 def test_derived_schema_holds_the_values_of_all_files(tmp_path):
