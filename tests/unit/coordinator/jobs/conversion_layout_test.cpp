@@ -32,7 +32,7 @@ TEST(ConversionLayoutTest, ParquetFileIsCutIntoConsecutiveRowGroupsWithExactCoun
     const std::uint64_t max_row_count = 1 + random() % (3 * kConversionBatchRecordCount);
     for (int index = 0; index < 40; ++index)
       source.record_count += source.row_group_row_counts.emplace_back(random() % 4 == 0 ? 0 : random() % max_row_count);
-    source.holders.front().mutable_imported()->set_size(kGiB);
+    source.holders.front().mutable_imported()->set_size(1 << 30);
     std::uint64_t index = 0;
     for (const ConversionBatch& batch :
          cut_conversion_batches({source}, make_conversion_request(), kConversionBatchRecordCount)) {
