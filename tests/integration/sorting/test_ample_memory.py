@@ -33,3 +33,20 @@ def test_sort_file_writes_a_large_output_to_tmpfs(memory, spills):
         assert_same_records(output_path.read_bytes(), sort_records(data, 100, ["0:10"]), 100)
     assert result["checksum"] == compute_checksum(data, 100)
     assert (result["spilled_bytes"] + result["reread_bytes"] > 0) == spills
+
+
+@pytest.mark.parametrize("phase", ["exchange", "merge"])
+def test_lost_worker_costs_one_round_while_the_others_have_buckets(start_cluster, phase):
+    cluster = start_cluster(nodes=3, disks=1, memory="256MiB", failure_timeout="3s")
+    cluster.run("generate", "input", "--records", 900_000, "--replicas", 2)
+    expected = sort_records(cluster.get_bytes("input"))
+    cluster.throttle_workers("10MB/s")
+    cluster.run("sort", "input", "output", "--job-id", "nightly", "--replicas", 1, "--detach")
+    # Output that fits in the write buffers is written in the phase "sync".
+    phases = ("merge", "sync") if phase == "merge" else (phase,)
+    cluster.wait_for_status("nightly", lambda status: status["phase"] in phases, f"phase={phase}")
+    cluster.kill("worker", 1)
+    status = cluster.run_json("wait", "nightly", timeout_seconds=90)
+    cluster.throttle_workers("1GB/s")
+    assert status["recovery_round_count"] == 1
+    assert_same_records(cluster.get_bytes("output"), expected)
