@@ -9,6 +9,8 @@ namespace {
 
 // Code, libraries, stacks and small allocations.
 constexpr std::size_t kProcessOverheadBytes = 20 * kMiB;
+// Keeps the filter from reserving buffers for more threads than the memory can run.
+constexpr std::size_t kMinThreadBytes = 512 * kKiB;
 constexpr std::size_t kMinBatchBytes = 64 * kKiB;
 constexpr std::size_t kMaxBatchBytes = 16 * kMiB;
 // Smaller chunks and stripes cost more in wake-ups than they gain in the CPU cache.
@@ -35,8 +37,10 @@ MemoryPlan divide_memory(const FileSortOptions& options, const record::SortKeyFo
   const bool has_sums = options.filter != nullptr && options.filter->get_aggregation() != nullptr;
   const std::size_t combiner_bytes =
       has_sums ? subtract_saturating(options.memory_bytes, kProcessOverheadBytes) / kCombinerDivisor : 0;
+  const std::size_t max_thread_count = std::clamp<std::size_t>(
+      subtract_saturating(options.memory_bytes, kProcessOverheadBytes) / kMinThreadBytes, 1, options.thread_count);
   const std::size_t filter_bytes =
-      options.filter != nullptr ? options.filter->get_memory_bytes(options.thread_count) + combiner_bytes : 0;
+      options.filter != nullptr ? options.filter->get_memory_bytes(max_thread_count) + combiner_bytes : 0;
   const bool has_huge_run_pages = huge_page_thread_count > 1 && options.temp_directories.size() <= 1;
   const std::size_t overhead_bytes = kProcessOverheadBytes + kKeyCopyCount * format.get_sort_key_size() +
                                      options.conversion.memory_bytes + filter_bytes +
@@ -56,7 +60,7 @@ MemoryPlan divide_memory(const FileSortOptions& options, const record::SortKeyFo
       get_sort_heap_bytes(format, batch_bytes) + kKeyCopiesPerThread * format.get_sort_key_size();
   const std::size_t thread_bytes =
       FileScanner::kBuffersPerThread * plan.buffer_size + round_up(batch_bytes, kIoAlignment) + heap_bytes;
-  plan.thread_count = std::clamp<std::size_t>(usable_bytes / 3 / thread_bytes, 1, options.thread_count);
+  plan.thread_count = std::clamp<std::size_t>(usable_bytes / 3 / thread_bytes, 1, max_thread_count);
   if (record_count > 0) {
     plan.thread_count =
         std::min<std::size_t>(plan.thread_count, divide_rounding_up(record_count, plan.chunk_record_count));
