@@ -54,6 +54,7 @@ def time_duckdb(arguments: argparse.Namespace, cluster: LocalCluster, profile: P
             cluster.run("get", path.stem, path)
     script = f"SET threads = {len(os.sched_getaffinity(0))}; SET preserve_insertion_order = false; "
     script += f"SET memory_limit = '{arguments.nodes * profile.memory_bytes}B'; SET temp_directory = 'temporary'; "
+    script += "SET enable_progress_bar = false; "
     query = f"FROM '{paths[0]}' {join.sql_operator} '{paths[1]}' USING ({DATASETS[join.left][1]})"
     script += f"COPY ({query}) TO 'output.parquet' (COMPRESSION uncompressed)"
     start_seconds = time.monotonic()
@@ -83,7 +84,6 @@ def time_join(cluster: LocalCluster, profile: Profile, join: Join, options: list
         result["max_busy_seconds"] = round(max(disk["busy_seconds"] for disk in disks), 1)
         for name in ("busy_seconds", "seek_count", "bytes_read", "bytes_written"):
             result[f"mean_{name}"] = round(sum(disk[name] for disk in disks) / len(disks), 1)
-        result["dbg"] = [[round(d["busy_seconds"]) for d in n["disks"]] for n in status["nodes"]]
     cluster.run("rm", "output")
     return result
 

@@ -153,6 +153,11 @@ std::uint64_t OutputSegment::get_max_stripe_record_count() const {
   return divide_rounding_up(record_count, kMinStripesPerFile * std::max<std::size_t>(files.size(), 1));
 }
 
+std::uint64_t OutputSegment::get_max_file_record_count() const {
+  if (files.size() < 2) return max_record_count;
+  return divide_rounding_up(max_record_count + slack_record_count, files.size());
+}
+
 bool OutputBatch::is_complete() const {
   std::uint64_t written_count = 0;
   for (const OutputSegment& segment : segments)
@@ -178,6 +183,9 @@ void cut_output_segments(OutputBatch& batch, std::uint64_t segment_record_count,
   for (std::uint64_t index = 0; index < count; ++index) {
     const std::uint64_t share = get_share(remaining_count, count, index);
     segments.push_back({share, share});
+    // The last segment of an estimate gets its extension instead.
+    if (margin > 1 && (batch.is_counted || index + 1 < count))
+      segments.back().slack_record_count = static_cast<std::uint64_t>((margin - 1) * static_cast<double>(share));
   }
   if (batch.is_counted) return;
   // The last segment takes a small excess, which would otherwise get small files.

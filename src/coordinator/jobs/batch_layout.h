@@ -18,12 +18,16 @@ struct OutputSegment {
   std::uint64_t max_record_count = 0;
   // Of the segment's records in the estimate. It is zero for a spare segment.
   std::uint64_t expected_record_count = 0;
-  // Where the next attempt writes it. The files take the stripes in turn.
+  // Its files have room for so many more, so that a busy disk can leave its share to the others.
+  std::uint64_t slack_record_count = 0;
+  // Where the next attempt writes it.
   std::vector<pb::DataFile> files = {};
   // Present while its files are believed to be on their disks.
   std::optional<pb::Partition> written = {};
 
   std::uint64_t get_max_stripe_record_count() const;
+  // A file may get one stripe more.
+  std::uint64_t get_max_file_record_count() const;
 };
 
 // Consecutive records of the output, which one thread produces in order.

@@ -69,6 +69,7 @@ google::protobuf::RepeatedPtrField<pb::OutputSegment> describe_segments(const Ou
     pb::OutputSegment& message = *messages.Add();
     message.set_max_record_count(segment.max_record_count);
     message.set_max_stripe_record_count(segment.get_max_stripe_record_count());
+    message.set_max_file_record_count(segment.get_max_file_record_count());
     for (const pb::DataFile& file : segment.files) add_holder_addresses(spec, workers, *message.add_files() = file);
   }
   return messages;
@@ -132,8 +133,8 @@ void BatchOutput::continue_batches() {
 bool BatchOutput::place_within_space() {
   const WorkerMap& workers = context_.get_workers();
   if (make_placement(workers, {}, failed_disks_).get_nodes().empty()) failed_disks_.clear();
-  // A stream writes to all disks of a segment in turn, so a slow one would set its pace.
-  DiskIdSet avoided_disks = select_very_slow_disks(workers);
+  // A worker with a slow disk then gets less to write.
+  DiskIdSet avoided_disks = options_.avoids_slow_disks ? select_very_slow_disks(workers) : DiskIdSet();
   avoided_disks.insert(failed_disks_.begin(), failed_disks_.end());
   const auto plan_space = [&](double margin, const ReplicaPlacement& placement) {
     const double spread_fraction = place_batches(margin, exclude_disks(placement, avoided_disks));
@@ -184,14 +185,13 @@ SpaceRequirement BatchOutput::compute_space() const {
   for (const OutputBatch* batch : pending_batches_) {
     for (const OutputSegment& segment : batch->segments) {
       for (const pb::DataFile& file : segment.files) {
-        // A file may get one stripe more than the others.
         const std::uint64_t excess_bytes =
             segment.files.size() == 1
                 ? 0
                 : std::min(segment.get_max_stripe_record_count() * header_.record_size(), kMaxStripeBytes);
         for (const pb::Replica& replica : file.replicas())
           add_required_space(space, replica,
-                             segment.max_record_count * header_.record_size() / segment.files.size() + excess_bytes);
+                             segment.get_max_file_record_count() * header_.record_size() + excess_bytes);
       }
     }
   }
@@ -241,9 +241,10 @@ bool BatchOutput::record_result(const std::string& worker, const pb::BatchResult
       continue;
     }
     segment.written = partition;
-    for (int file_index = 0; file_index < partition.files_size(); ++file_index) {
-      if (!partition.files(file_index).replicas().empty()) continue;
-      const pb::Replica& target = segment.files.at(file_index).replicas(0);
+    for (const pb::DataFile& file : segment.files) {
+      const auto written = std::ranges::find(partition.files(), file.id(), &pb::DataFile::id);
+      if (written == partition.files().end() || !written->replicas().empty()) continue;
+      const pb::Replica& target = file.replicas(0);
       failed_disks_.insert({target.worker(), target.disk_index()});
       segment.written.reset();
     }

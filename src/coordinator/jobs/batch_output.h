@@ -22,6 +22,8 @@ class BatchOutput {
     std::string phase;
     // The estimates are upper bounds, so a part of them is worth reserving.
     bool may_overestimate = false;
+    // Without it, disks that have been slow get files, and the writers give them fewer stripes if they still are.
+    bool avoids_slow_disks = true;
   };
 
   BatchOutput(JobContext& context, Options options)

@@ -11,6 +11,8 @@ namespace {
 
 // Of each input. A small one can still have keys with many pairs.
 constexpr double kMinJoinSampleCount = 16;
+// The keys of the smaller input only have to divide the ranges in which it is the denser one.
+constexpr double kSmallerSideStrideFactor = 3;
 
 }  // namespace
 
@@ -22,7 +24,8 @@ void JoinPlanner::start(Callback on_done) {
   const int larger_side = input_bytes[record::kLeft] >= input_bytes[record::kRight] ? record::kLeft : record::kRight;
   const double batch_bytes = shape.choose_batch_bytes(input_bytes[larger_side]);
   for (const int side : record::kJoinSides) {
-    const double sample_count = std::max(kMinJoinSampleCount, input_bytes[side] / batch_bytes);
+    const double sample_count = std::max(
+        kMinJoinSampleCount, input_bytes[side] / batch_bytes / (side == larger_side ? 1 : kSmallerSideStrideFactor));
     const double stride = std::max(1.0, static_cast<double>(shape.record_counts[side]) / sample_count);
     for (const auto& [content, ordinals] : inputs_.get_partitions(side)) {
       keys_.push_back({std::string(inputs_.get_layout().truncate_key(content->first_key())),

@@ -10,7 +10,8 @@
 
 namespace pipesort::worker {
 
-// Writes one segment of a batch as stripes, which its files take in turn. A file whose write fails is reported to
+// Writes one segment of a batch as stripes, each to the local disk that is least behind, or else to the file
+// with the fewest records. A file whose write fails is reported to
 // the task, and the others continue. Not thread-safe.
 class SegmentWriter {
  public:
@@ -35,13 +36,18 @@ class SegmentWriter {
     std::optional<UnitFileWriter> units;
   };
 
-  void open_file();
+  // Returns an index in the files of `segment_`.
+  int choose_planned_file(std::size_t stripe_bytes) const;
+  // Returns its index in `files_`.
+  int find_or_open_file(const pb::DataFile& planned);
   // Calls `write`, unless the file has failed.
   void run_file_step(int index, const std::function<void(File&)>& write);
 
   TaskRun& run_;
   const pb::OutputSegment& segment_;
   UnitFileWriter::Options file_options_;
+  // By index in the files of `segment_`.
+  std::vector<std::uint64_t> record_counts_;
   // Those that have a stripe.
   std::deque<File> files_;
   pb::Partition partition_;
