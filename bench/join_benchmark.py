@@ -6,11 +6,11 @@ import json
 import os
 import subprocess
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from benchmark_cluster import Document, LocalCluster
 from dataset_cluster import create_parser, run_cluster
-from profiles import Profile
+from profiles import MIB, PROFILES, Profile
 from query_data import MAX_AMOUNT, RECORD_TYPE, write_payments
 
 # How each dataset is sorted from the payments.
@@ -95,7 +95,10 @@ def main() -> None:
     parser.add_argument("--compress", action="store_true", help="inputs and output")
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--duckdb-python", help="a Python that has DuckDB; for the profile unthrottled")
+    parser.add_argument("--memory-mb", type=int, help="of each worker; default: the profile's")
     arguments = parser.parse_args()
+    if arguments.memory_mb:
+        PROFILES[arguments.profile] = replace(PROFILES[arguments.profile], memory_bytes=arguments.memory_mb * MIB)
     options = [arguments.protection, "--compress" if arguments.compress else "--no-compress"]
     names = arguments.join or list(JOINS)
     with run_cluster(arguments) as (cluster, profile):

@@ -58,13 +58,18 @@ OrdinalRange JoinInputs::find_partitions(int side, OrdinalRange ordinals) const 
 
 JoinShape JoinInputs::describe_shape(const WorkerMap& workers) const {
   const ReplicaPlacement placement = make_nonempty_placement(workers);
+  std::size_t disk_count = 0;
+  for (const PlacementNode& node : placement.get_nodes()) {
+    disk_count +=
+        std::max<std::size_t>(node.disk_indexes.size(), count_saturating_streams(workers.at(node.name).hardware));
+  }
   return {.layout = get_layout(),
           .record_counts = {get_header(record::kLeft).tally().record_count(),
                             get_header(record::kRight).tally().record_count()},
           .output_record_size = definition_.get_schema().record_size(),
           .has_condition = filter_.has_condition(),
           .worker_count = placement.get_nodes().size(),
-          .disk_count = count_placement_disks(placement)};
+          .disk_count = disk_count};
 }
 
 std::vector<DiskId> JoinInputs::find_holders(const OrdinalRanges& ranges, const WorkerMap& workers) const {

@@ -44,6 +44,7 @@ struct JoinShape {
   std::size_t output_record_size = 0;
   bool has_condition = false;
   std::size_t worker_count = 1;
+  // Or more, where fast disks take many streams.
   std::size_t disk_count = 1;
 
   double get_input_bytes(int side) const {

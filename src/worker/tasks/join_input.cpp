@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "storage/files/file_store.h"
+#include "storage/files/manifest_layout.h"
+
 namespace pipesort::worker {
 
 // Reads one partition after the other.
@@ -68,6 +71,26 @@ storage::PartitionReader::Options JoinInput::get_reader_options(int section_inde
   storage::PartitionReader::Options options = reader_options_[section_index];
   options.memory_bytes = memory_bytes;
   return options;
+}
+
+void JoinInput::declare_reads(std::uint64_t first_ordinal, std::uint64_t record_count,
+                              std::vector<io::DeclaredBytes>& declarations) const {
+  const storage::StorageContext& storage = run_.get_context().storage;
+  io::DiskSet& disks = storage.store->get_disks();
+  for (const pb::Section& section : message_.sections()) {
+    const std::uint64_t count =
+        subtract_saturating(std::min(first_ordinal + record_count, section.first_ordinal() + section.record_count()),
+                            std::max(first_ordinal, section.first_ordinal()));
+    if (count == 0) continue;
+    for (const pb::DataFile& file : section.content().files()) {
+      const Uint128 file_bytes = storage::get_stored_size(file, get_header().record_size());
+      for (const pb::Replica& replica : file.replicas()) {
+        if (!storage.is_local(replica.worker()) || replica.disk_index() >= disks.get_disk_count()) continue;
+        declarations.push_back(
+            disks.get_disk(replica.disk_index()).declare_reads(file_bytes * count / section.record_count()));
+      }
+    }
+  }
 }
 
 record::RecordStream JoinInput::open_stream(std::uint64_t first_ordinal, std::uint64_t record_count,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/disk/declared_bytes.h"
 #include "record/query/merge_join.h"
 #include "worker/tasks/task_run.h"
 
@@ -19,6 +20,10 @@ class JoinInput {
 
   // Returns the options for a reader of all records of that section.
   storage::PartitionReader::Options get_reader_options(int section_index, std::size_t memory_bytes) const;
+
+  // Announces the reads of these records to the local disks, which then get fewer writes the more they have to read.
+  void declare_reads(std::uint64_t first_ordinal, std::uint64_t record_count,
+                     std::vector<io::DeclaredBytes>& declarations) const;
 
   // Starts to read these records of the dataset. The stream throws as storage::PartitionReader does.
   record::RecordStream open_stream(std::uint64_t first_ordinal, std::uint64_t record_count, std::size_t memory_bytes,

@@ -70,6 +70,11 @@ JoinBudget plan_join_budget(const TaskRun& run, const record::JoinDefinition& de
 struct JoinState {
   explicit JoinState(TaskRun& task_run) : run(task_run) {
     if (task.has_parity()) parity = std::make_unique<storage::ParitySender>(run.get_context().storage, task.parity());
+    for (const pb::JoinTask::Batch& batch : task.batches()) {
+      std::vector<io::DeclaredBytes>& declarations = declared_reads.emplace_back();
+      for (const int side : record::kJoinSides)
+        inputs[side].declare_reads(batch.ranges(side).first_ordinal(), batch.ranges(side).record_count(), declarations);
+    }
   }
 
   TaskRun& run;
@@ -79,6 +84,8 @@ struct JoinState {
                                           task.filter()};
   const JoinBudget budget = plan_join_budget(run, definition);
   std::unique_ptr<storage::ParitySender> parity;
+  // Of each batch, until its stream starts it.
+  std::vector<std::vector<io::DeclaredBytes>> declared_reads;
   std::atomic<int> next_batch_index = 0;
 };
 
@@ -140,6 +147,7 @@ class JoinStream {
 
   void join_batches() {
     for (int index = 0; (index = state_.next_batch_index++) < task_.batches_size();) {
+      state_.declared_reads[index].clear();
       pb::BatchResult result;
       result.set_index(task_.batches(index).index());
       try {
