@@ -8,6 +8,7 @@ from harness.api import Api
 from harness.busy_queue import end_blocking_job, start_blocking_job, start_idle_cluster
 from harness.clients import NamedClient
 from harness.joins import JOINED_SIZE, MerchantPayments
+from harness.parquet import needs_parquet, read_parquet
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import assert_same_records
 from harness.schemas import Column, parse_csv, write_schema
@@ -82,6 +83,22 @@ def test_outputs_can_be_joined_again_and_keep_their_absent_fields(cluster, tmp_p
     assert get_lines(cluster, "copy") == expected
     cluster.run("sort", "output", "totals", "--key", "matched", "--sum", "value", "--count")
     assert get_rows(cluster, "totals")[1:] == [["B", "0", "1"], ["L", "0", "2"], ["R", "0", "1"]]
+
+
+@needs_parquet
+def test_absent_fields_are_null_in_parquet(cluster, tmp_path):
+    types = {"int-le": bytes(4), "float-be": bytes(8), "text": b"  ", "bytes": b"  ", "packed": b"\x0c"}
+    columns = [Column("id", 0, 1)]
+    for name, value in types.items():
+        columns.append(Column(name.replace("-", "_"), columns[-1].offset + columns[-1].length, len(value), name))
+    schema = write_schema(tmp_path / "schema.toml", columns)
+    for name, keys in {"left": [b"a", b"b"], "right": [b"b", b"c"]}.items():
+        put_sorted(cluster, name, [key + b"".join(types.values()) for key in keys], "id", schema=schema)
+    cluster.run("join", "left", "right", "output", "--type", "full")
+    cluster.run("get", "output", tmp_path / "output.parquet")
+    values, nulls = (0, 0.0, "", b"  ", 0), (None,) * 5
+    expected = [("a", *values, *nulls, "L"), ("b", *values, *values, "B"), ("c", *nulls, *values, "R")]
+    assert read_parquet(tmp_path / "output.parquet")["rows"] == expected
 
 
 def test_sides_may_have_different_encodings_and_key_names(cluster, tmp_path):
