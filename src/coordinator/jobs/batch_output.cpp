@@ -157,8 +157,9 @@ bool BatchOutput::place_within_space() {
     if (margin > 0 && factor < 1 + parity_fraction) continue;
     context_.reserve_space(space);
     // Streams drift apart, and a unit that finds no others for its row gets parity of its own.
-    return header_.parity_count() > 0 && spread_fraction <= kMaxSpreadFractionWithParity &&
-           factor >= 1 + header_.parity_count();
+    // The margin of an even output covers that.
+    const bool has_room = factor >= 1 + header_.parity_count() || (options_.is_even && margin >= kMinMargin);
+    return header_.parity_count() > 0 && spread_fraction <= kMaxSpreadFractionWithParity && has_room;
   }
   return false;
 }

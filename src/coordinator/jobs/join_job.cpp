@@ -17,7 +17,7 @@ constexpr int kMaxJoinFailureCount = 2;
 class JoinJob final : public Job, private BatchOutput {
  public:
   JoinJob(const pb::JoinRequest& request, JobContext& context)
-      : BatchOutput(context, {.phase = "join", .may_overestimate = true, .avoids_slow_disks = false}),
+      : BatchOutput(context, {.phase = "join", .may_overestimate = true, .is_even = true, .avoids_slow_disks = false}),
         request_(request),
         inputs_({context.get_input(request.left()), context.get_input(request.right())}, request.options(),
                 request.filter()),
