@@ -58,6 +58,13 @@ left out 11 of 32 healthy disks. Each file now has room for twice its share, so 
 actually is behind. The second column also samples the smaller input a third as densely, which shortened the sample of the full join
 from 1.7 s to 1.0 s.
 
+With 34 workers, parity added 24% to the output instead of 14%. My guess was the changes between eight layouts, during
+which rows are half full. With three layouts the bytes stayed the same, and the time went from 1.26 to 1.23, which one
+run cannot tell from noise, so that was taken back. The cause is not known.
+
+A self-join of a million Zipf keys was still running after five minutes, because batches that had outgrown their
+segments were counted by producing their records. Without a condition, the merge now counts the rest of a batch by multiplying.
+
 In a profile on a tmpfs, the merge itself takes about a seventh of the CPU time. Checksums and the kernel's copies take most of
 the rest, so the merge was not tuned.
 

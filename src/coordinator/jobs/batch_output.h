@@ -121,8 +121,7 @@ google::protobuf::RepeatedPtrField<pb::OutputSegment> describe_segments(const Ou
 
 // All workers are in the same layout at about the same time, which their rows need.
 template <typename Task>
-void assign_parity_layouts(Task& task, std::uint32_t max_layout_count = UINT32_MAX) {
-  const std::uint32_t layout_count = std::min(task.parity().layout_count(), max_layout_count);
+void assign_parity_layouts(Task& task) {
   const std::uint64_t batch_count = task.batches_size();
   // The batches that run at once share their layouts.
   const std::uint64_t wave_count = divide_rounding_up(batch_count, task.stream_count());
@@ -132,7 +131,7 @@ void assign_parity_layouts(Task& task, std::uint32_t max_layout_count = UINT32_M
     const std::uint64_t count = divide_rounding_up(segments.size(), 2);
     for (int rank = 0; rank < segments.size(); ++rank) {
       const std::uint64_t position = index / task.stream_count() * count + std::min<std::uint64_t>(rank, count - 1);
-      segments[rank].set_layout_index(position * layout_count / (wave_count * count));
+      segments[rank].set_layout_index(position * task.parity().layout_count() / (wave_count * count));
     }
   }
 }

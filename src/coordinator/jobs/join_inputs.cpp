@@ -14,9 +14,6 @@ using record::kJoinSides;
 
 // While one stream starts a batch, the other keeps the disks busy.
 constexpr std::uint32_t kMinJoinStreamCount = 2;
-// For the time of about one batch after each change of the layout, the workers are in two, and their parity rows are
-// only half full. More layouts would spread a rebuild over more workers.
-constexpr std::uint32_t kMaxJoinLayoutCount = 3;
 
 // Returns the lowest and the highest key that a batch has read.
 std::pair<std::string_view, std::string_view> find_key_bounds(std::span<const record::KeyField> fields,
@@ -155,7 +152,7 @@ TaskSpecs JoinInputs::plan_join_tasks(std::span<const JoinBatch> batches, std::s
     *task.mutable_options() = options_;
     *task.mutable_filter() = filter_;
     task.set_stream_count(std::max(kMinJoinStreamCount, count_saturating_streams(workers.at(worker).hardware)));
-    if (task.has_parity()) assign_parity_layouts(task, kMaxJoinLayoutCount);
+    if (task.has_parity()) assign_parity_layouts(task);
   }
   return specs;
 }

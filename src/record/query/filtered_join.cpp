@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "record/key_values.h"
 #include "record/order_checker.h"
@@ -77,6 +78,12 @@ std::size_t FilteredJoin::read(MutableBytes destination) {
     }
   }
   return size;
+}
+
+std::uint64_t FilteredJoin::count_rest() {
+  std::uint64_t count = std::exchange(unfiltered_records_, {}).size() / layout_.get_joined_size();
+  if (filter_ != nullptr) count += std::exchange(kept_records_, {}).size() / filter_->get_output_schema().record_size();
+  return count + join_.count_rest();
 }
 
 Bytes FilteredJoin::read_joined(MutableBytes buffer) {

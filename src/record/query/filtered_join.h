@@ -44,6 +44,10 @@ class FilteredJoin {
   // ProofError, and InvalidKeyError if the condition depends on an invalid value.
   std::size_t read(MutableBytes destination);
 
+  // For a join without a condition. Returns the number of further output records, in a time that depends only on the
+  // inputs. Unless that is zero, prove_conservation() then fails.
+  std::uint64_t count_rest();
+
   const MergeJoin& get_join() const { return join_; }
   std::uint64_t get_dropped_count() const { return tally_.dropped.record_count; }
   // Call it after the end. Throws ProofError unless the joined records agree with the counts of the inputs, and the

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace pipesort::record {
 
@@ -64,11 +65,20 @@ std::size_t MergeJoin::read(MutableBytes destination) {
       continue;
     }
     const int side = order < 0 ? kLeft : kRight;
-    if (keeps_unmatched_[side]) output = write_unmatched(side, (order < 0 ? left : right)->record, output);
+    if (keeps_unmatched_[side] && rest_count_) ++*rest_count_;
+    if (keeps_unmatched_[side] && !rest_count_)
+      output = write_unmatched(side, (order < 0 ? left : right)->record, output);
     ++unmatched_counts_[side];
     cursors_[side].skip(record_sizes_[side]);
   }
   return output - destination.data();
+}
+
+std::uint64_t MergeJoin::count_rest() {
+  rest_count_ = 0;
+  std::vector<std::byte> unused_record(layout_.get_joined_size());
+  read(unused_record);
+  return *rest_count_;
 }
 
 std::byte* MergeJoin::write_unmatched(int side, const std::byte* record, std::byte* output) const {
@@ -121,6 +131,7 @@ inline std::byte* MergeJoin::continue_group(std::byte* output, const std::byte* 
   const Key* left = cursor.peek();
   Bytes pending = group_.pending_records;
   while (output != end) {
+    if (keeps_pairs && rest_count_) *rest_count_ += std::exchange(pending, {}).size() / right_size;
     for (; keeps_pairs && !pending.empty() && output != end; pending = pending.subspan(right_size)) {
       std::memcpy(output, left->record, left_size);
       std::memcpy(output + left_size, pending.data(), right_size);
@@ -148,9 +159,14 @@ Bytes MergeJoin::read_overflow() {
     return run;
   }
   if (!layout_.keeps_pairs()) return {};
-  if (!group_.overflow_stream)
-    group_.overflow_stream =
-        sources_.reread_right(group_.overflow_index, cursor.get_consumed_count() - group_.overflow_index);
+  if (!group_.overflow_stream) {
+    const std::uint64_t record_count = cursor.get_consumed_count() - group_.overflow_index;
+    if (rest_count_) {
+      *rest_count_ += record_count;
+      return {};
+    }
+    group_.overflow_stream = sources_.reread_right(group_.overflow_index, record_count);
+  }
   const Bytes records = group_.overflow_stream();
   if (records.empty()) group_.overflow_stream = nullptr;
   return records;

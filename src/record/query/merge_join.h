@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "record/query/join_layout.h"
 #include "record/sort_key.h"
@@ -28,6 +29,9 @@ class MergeJoin {
 
   // Fills `destination`, which has room for whole joined records, unless those end. Returns their size.
   std::size_t read(MutableBytes destination);
+
+  // Reads both streams to their end, and returns the number of further joined records, without producing them.
+  std::uint64_t count_rest();
 
   // The records of `side` that have been consumed, and those among them whose key the other side lacks.
   std::uint64_t get_consumed_count(int side) const { return cursors_[side].get_consumed_count(); }
@@ -97,6 +101,8 @@ class MergeJoin {
   std::array<Cursor, 2> cursors_;
   Group group_;
   std::array<std::uint64_t, 2> unmatched_counts_{};
+  // Present once count_rest() has begun.
+  std::optional<std::uint64_t> rest_count_;
 };
 
 }  // namespace pipesort::record

@@ -43,13 +43,15 @@ BatchWriter::BatchWriter(TaskRun& run, Options options, const std::stop_token& s
       compression_threads_(options_.compression_thread_count) {}
 
 std::uint64_t BatchWriter::write_segments(const google::protobuf::RepeatedPtrField<pb::OutputSegment>& segments,
-                                          const RecordReader& read_records) {
+                                          const RecordReader& read_records,
+                                          const std::function<std::uint64_t()>& count_rest) {
   std::uint64_t record_count = 0;
   for (const pb::OutputSegment& segment : segments) {
     const std::uint64_t count = write_segment(segment, read_records);
     record_count += count;
     if (count < segment.max_record_count()) return record_count;
   }
+  if (count_rest) return record_count + count_rest();
   for (Buffer block = pool_->acquire(stop_); record_count <= options_.max_record_count;) {
     const std::size_t size = read_records(block.get_bytes().first(round_down(block.size(), record_size_)));
     if (size == 0) break;

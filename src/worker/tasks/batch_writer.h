@@ -64,9 +64,10 @@ class BatchWriter {
   // Waits until the arena has room for the stripes. All methods throw CancelledError.
   BatchWriter(TaskRun& run, Options options, const std::stop_token& stop);
 
-  // Returns the number of records, of which those beyond the last segment are only counted.
+  // Returns the number of records, of which those beyond the last segment are only counted: by `count_rest`, or
+  // if that is empty by reading them.
   std::uint64_t write_segments(const google::protobuf::RepeatedPtrField<pb::OutputSegment>& segments,
-                               const RecordReader& read_records);
+                               const RecordReader& read_records, const std::function<std::uint64_t()>& count_rest = {});
   // Ends a batch. `result` gets the segments that have been written since the previous one.
   void add_result(pb::BatchResult result) { pending_results_.push_back({nullptr, std::move(result)}); }
   // Waits for all files.

@@ -215,8 +215,12 @@ class JoinStream {
                             pb::JoinSummary& summary) {
     record::FilteredJoin join(state_.definition, sources, std::bind_front(&JoinStream::report_progress, this));
     std::uint64_t record_count = 0;
+    std::uint64_t rest_count = 0;
+    std::function<std::uint64_t()> count_rest;
+    if (!task_.filter().has_condition()) count_rest = [&] { return rest_count = join.count_rest(); };
     try {
-      record_count = writer_.write_segments(batch.segments(), std::bind_front(&record::FilteredJoin::read, &join));
+      record_count =
+          writer_.write_segments(batch.segments(), std::bind_front(&record::FilteredJoin::read, &join), count_rest);
     } catch (const record::InvalidKeyError& error) {
       const auto describe_position = [&](int side) {
         return fmt::format("record_index={} of dataset {}",
@@ -226,7 +230,8 @@ class JoinStream {
       throw InvalidInputError("a joined record shortly before {} and {} {}", describe_position(kLeft),
                               describe_position(kRight), error.what());
     }
-    if (record_count <= task_.max_record_count()) join.prove_conservation();
+    // Otherwise the batch runs again, or the job fails.
+    if (rest_count == 0 && record_count <= task_.max_record_count()) join.prove_conservation();
     summary.set_dropped_record_count(join.get_dropped_count());
     for (const int side : record::kJoinSides)
       summary.mutable_sides(side)->set_unmatched_count(join.get_join().get_unmatched_count(side));

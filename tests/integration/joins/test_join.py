@@ -228,6 +228,16 @@ def test_keys_that_the_sample_misses_are_read_again(cluster):
     cluster.run("verify", "output", "--input", "input", "--input", "input")
 
 
+def test_unsampled_key_with_too_many_pairs_is_refused_without_producing_them(start_cluster):
+    # The sample takes every 125,000th record, so it misses this key with 12 billion pairs.
+    keys = [index if not 5000 <= index < 115_000 else 5000 for index in range(2_000_000)]
+    with use_small_disks(cluster := start_cluster(nodes=2, disks=1)):
+        put_sorted(cluster, "input", [struct.pack(">I", key) for key in keys], "0:4")
+        set_free_space(cluster, 20e9)
+        stderr = cluster.run("join", "input", "input", "output", expected_exit_code=EXIT_REFUSED).stderr
+        assert "more than all disks have room for" in stderr
+
+
 def test_output_that_cannot_fit_is_refused_and_a_small_one_is_not(start_cluster, payments):
     with use_small_disks(cluster := start_cluster(nodes=2, disks=1)):
         payments.put_sorted(cluster)

@@ -98,6 +98,10 @@ TEST(MergeJoinTest, AgreesWithNestedLoopsForAnyBuffersAndGroupLimit) {
     ASSERT_EQ(output, join_by_nested_loops(definition.get_layout(), records, kKeyCount));
     join.prove_conservation();
     for (const int side : kJoinSides) EXPECT_EQ(join.get_join().get_consumed_count(side), records[side].size());
+    FilteredJoin counting_join(definition, make_join_sources(records, max_group_bytes, random), [](std::uint64_t) {});
+    std::vector<std::byte> first_records(random() % 100 * joined_size);
+    const std::size_t first_size = counting_join.read(first_records);
+    EXPECT_EQ(first_size + counting_join.count_rest() * joined_size, output.size());
     Tally tally;
     tally.add_without_ordinals(std::as_bytes(std::span(output)), joined_size);
     EXPECT_EQ(
