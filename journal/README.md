@@ -39,6 +39,7 @@ called the accumulator.
 - [check-of-files-and-objects](check-of-files-and-objects.md): An independent check of these.
 - [filter-review](filter-review.md): An independent check of filters and sums.
 - [filtered-sorts](filtered-sorts.md): Filters and sums in the cluster's sort, and their proof.
+- [joins](joins.md): Joining sorted datasets in batches, with frequent keys and absent fields.
 
 ## Rereading and merging
 

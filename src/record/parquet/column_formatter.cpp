@@ -112,11 +112,14 @@ ColumnFormatter::ColumnFormatter(pb::Schema schema, std::span<const SortField> s
   for (const pb::SchemaField& field : schema_.fields()) {
     if (field.overlay()) continue;
     columns_.push_back({field, choose_column(field), &get_field_encoding(schema_, field)});
+    if (field.has_presence()) columns_.back().header.max_level = 1;
   }
   for (const SortField& sort_field : sort_fields) {
     const auto column = std::ranges::find_if(
         columns_, [&](const Column& candidate) { return candidate.field.name() == sort_field.name; });
-    if (column == columns_.end() || !has_key_order(column->field, column->header.type, *column->encoding)) break;
+    if (column == columns_.end() || column->field.has_presence() ||
+        !has_key_order(column->field, column->header.type, *column->encoding))
+      break;
     sort_columns_.push_back({static_cast<std::uint32_t>(column - columns_.begin()), sort_field.descending ? 1U : 0U});
   }
 }
@@ -143,7 +146,8 @@ ColumnParts ColumnFormatter::convert_column(const Column& column, Bytes records,
   const std::size_t row_count = records.size() / record_size;
   ColumnParts parts{.values = std::string(row_count * column.header.value_size, '\0')};
   if (column.header.max_level != 0) parts.levels.assign(row_count, 1);
-  if (field.type() == pb::SchemaField::text && column.encoding->is_utf8() && try_copy_ascii(column, records, parts))
+  if (field.type() == pb::SchemaField::text && column.encoding->is_utf8() && !field.has_presence() &&
+      try_copy_ascii(column, records, parts))
     return parts;
   char* output = parts.values.data();
   const auto write_string = [&](std::string_view text) {
@@ -156,7 +160,9 @@ ColumnParts ColumnFormatter::convert_column(const Column& column, Bytes records,
     const auto make_invalid_error = [&] {
       return InvalidKeyError(first_ordinal + index, describe_invalid_field(schema_, field, value));
     };
-    if (column.header.type == ColumnType::kBytes) {
+    if (!is_present(field, &records[index * record_size])) {
+      parts.levels[index] = 0;
+    } else if (column.header.type == ColumnType::kBytes) {
       output = copy_short(value, output);
     } else if (column.header.type == ColumnType::kFloat) {
       const double number = read_float(static_cast<KeyType>(field.type()), value);
