@@ -54,6 +54,9 @@ schedule now finds the fewest such runs for each number of steps, and weighs the
 - **400 workers on one machine measured nothing.** The load exceeded 600, and healthy links were blamed.
 - **The uneven bytes on a holder's disks were not the limit.** The fullest disk had 40% of the median holder's reads, but
   the output avoided it: it was 92% busy, against a mean of 85%.
+- **Disks that were 30 times faster than the links still weighted the ranges.** In one loaded test run, a slow request gave
+  a worker 13,000 records where its peer got 162,000, and the sort took 13 s instead of 10. Rates now count only up to four
+  times the typical link's.
 
 ## What is left
 

@@ -17,6 +17,16 @@ constexpr double kShortRoundRateTolerance = 4;
 constexpr double kMinRateTolerance = 1.02;
 
 constexpr int kTimeBisectionCount = 50;
+// No round moves more bytes on a member's disks for each byte that its link sends, unless it has few peers.
+constexpr double kMaxDiskBytesPerLinkByte = 4;
+
+// Returns the rate above which the disks of a member only wait for a typical link.
+double find_max_useful_rate(std::span<const pb::MemberCapacity> capacities) {
+  std::vector<double> link_rates;
+  for (const pb::MemberCapacity& capacity : capacities) link_rates.push_back(capacity.link_bytes_per_second());
+  const double link_rate = find_typical_rate(std::move(link_rates));
+  return link_rate > 0 ? kMaxDiskBytesPerLinkByte * link_rate : HUGE_VAL;
+}
 
 }  // namespace
 
@@ -38,6 +48,7 @@ std::vector<MemberDisks> list_member_disks(std::span<const pb::MemberCapacity> c
   const double noise_factor = find_median(std::move(noise_factors));
   const double tolerance =
       is_short ? kShortRoundRateTolerance : std::clamp(noise_factor * noise_factor, kMinRateTolerance, kSlowFactor);
+  const double max_member_rate = find_max_useful_rate(capacities);
   std::vector<MemberDisks> members;
   for (const pb::MemberCapacity& capacity : capacities) {
     MemberDisks& member =
@@ -48,7 +59,8 @@ std::vector<MemberDisks> list_member_disks(std::span<const pb::MemberCapacity> c
       if (rate > typical_rate && disk.noise_factor() > kMinRateTolerance)
         rate = std::max(typical_rate, rate / std::max(1.0, disk.noise_factor()));
       const bool is_typical = rate < tolerance * typical_rate && typical_rate < tolerance * rate;
-      member.disks.push_back({disk.bytes(), is_typical ? typical_rate : rate});
+      member.disks.push_back(
+          {disk.bytes(), std::min(is_typical ? typical_rate : rate, max_member_rate / capacity.disk_scans_size())});
     }
     // Its task will fail.
     if (member.disks.empty()) member.disks.push_back({0, 1});

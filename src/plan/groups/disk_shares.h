@@ -22,7 +22,8 @@ struct MemberDisks {
 };
 
 // Returns the disks that `capacities` report. A rate that the noise of the measurements can explain is replaced by the
-// median, and so are all but very slow rates if the disks would need only seconds for `total_bytes`.
+// median, and so are all but very slow rates if the disks would need only seconds for `total_bytes`. Disks that are far
+// faster than the links count as equal.
 std::vector<MemberDisks> list_member_disks(std::span<const pb::MemberCapacity> capacities, double total_bytes);
 
 // Returns the bytes for each member, which add up to `total_bytes`. They exceed `max_bytes` only if equal parts would.

@@ -75,6 +75,17 @@ TEST(DiskSharesTest, NoiseMovesNoWork) {
   EXPECT_EQ(rates.back(), 30);
 }
 
+TEST(DiskSharesTest, DisksThatAreFarFasterThanTheLinksGetEqualShares) {
+  std::vector<pb::MemberCapacity> capacities;
+  for (const double rate : {1000, 1000, 50, 10}) {
+    capacities.emplace_back().add_disk_scans()->set_bytes_per_second(rate);
+    capacities.back().set_link_bytes_per_second(5);
+  }
+  const std::vector<MemberDisks> members = list_member_disks(capacities, 1000);
+  EXPECT_EQ(members[2].get_bytes_per_second(), members[0].get_bytes_per_second());
+  EXPECT_EQ(members[3].get_bytes_per_second(), 10);
+}
+
 TEST(DiskSharesTest, OneFastRequestEarnsNoLargerShare) {
   std::vector<pb::MemberCapacity> capacities(5);
   for (pb::MemberCapacity& capacity : capacities) {
@@ -166,7 +177,8 @@ TEST_F(MergeScheduleTest, SmallSegmentsAreReadOnceAtTheCostOfFurtherSteps) {
 TEST_F(MergeScheduleTest, TwoRangesThatAreLostBeforeTheMergeSplitEachReadAtMostThreeTimes) {
   std::vector<BucketPart> parts = make_parts(0);
   for (BucketPart& part : parts) {
-    if (part.preferred_index == 15 || part.preferred_index == 30) part.preferred_index.reset();
+    if (const std::uint32_t index = part.preferred_index.value(); index == 15 || index == 30)
+      part.preferred_index.reset();
   }
   shares_[15] = shares_[30] = 0;
   EXPECT_LE(schedule_merge(parts, shares_, /*min_excess_count=*/0, kSplitFraction), kStepCount + 4 + 3);
