@@ -49,5 +49,5 @@ more on 32 cores, where CSV was parsed at 240 to 300 MB/s instead of 400 to 570.
 
 The target is missed. Four fifths of the time are in the helper: Snappy 16%, and about 40% in Arrow's dictionaries and statistics of
 strings, which call `memcmp` for each value. Arrow's column writer takes no statistics from outside, so the next step would be to encode
-the pages in pipesort, where the fixed width of the fields makes both cheap, and to leave only the footer to Arrow. How a single file scales
-with threads could not be measured under that load.
+the pages in pipesort, where the fixed width of the fields makes both cheap, and to leave only the footer to Arrow. A single file gained three
+times from eight threads in one run, and nothing in another, so these figures need a quiet machine.

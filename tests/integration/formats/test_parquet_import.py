@@ -105,6 +105,20 @@ def test_export_gives_the_same_dataset_again(cluster, tmp_path, row_count):
     assert (content["names"], len(content["rows"])) == (["id", "shop", "amount"], row_count)
 
 
+def test_nulls_of_a_join_survive_a_round_trip(cluster, tmp_path):
+    for name, query in [("left", "SELECT i AS id FROM range(2) n(i)"), ("right", "SELECT 1::BIGINT AS id, 7 AS count")]:
+        cluster.run("put", f"raw-{name}", write_duckdb_file(tmp_path / f"{name}.parquet", query))
+        cluster.run("sort", f"raw-{name}", name, "--key", "id")
+    cluster.run("join", "left", "right", "joined", "--type", "left")
+    cluster.run("get", "joined", tmp_path / "joined.parquet", "--fields", "id,count")
+    cluster.run("put", "copy", tmp_path / "joined.parquet")
+    assert parse_csv(cluster.get_bytes("copy", "--format", "csv")) == [["id", "count"], ["0", ""], ["1", "7"]]
+    cluster.run("sort", "joined", "projected", "--key", "id", "--fields", "id,count")
+    (tmp_path / "schema.toml").write_bytes(cluster.run("schema", "projected").stdout)
+    arguments = ["put", "other", tmp_path / "joined.parquet", "--schema", tmp_path / "schema.toml"]
+    assert "matched_offset" in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
+
+
 def test_import_survives_a_lost_worker(start_cluster, feed, tmp_path):
     with MockStore() as store:
         cluster = start_cluster(nodes=5, failure_timeout="2s", **make_s3_options(store.endpoint, tmp_path))
