@@ -50,6 +50,7 @@ void ParityTopology::pair_accumulators(Ring ring) {
   for (std::size_t first = 0; first + 1 < ring.size(); first += 2) {
     const std::size_t last = first + 3 == ring.size() ? first + 2 : first + 1;
     members_[ring[last]].partner_index = ring[first];
+    members_[ring[last]].is_second_of_pair = last == first + 1;
   }
 }
 
@@ -88,6 +89,12 @@ std::vector<std::uint32_t> ParityTopology::list_accumulators(std::uint32_t membe
     const std::optional<std::uint32_t>& partner_index = members_[index].partner_index;
     return partner_index && members_[*partner_index].domain_index == members_[member_index].domain_index;
   });
+  // Both members of a pair have the same list, so the second one visits each other pair in reverse.
+  for (std::size_t position = 1; members_[member_index].is_second_of_pair && position < accumulator_indexes.size();
+       ++position) {
+    if (members_[accumulator_indexes[position]].is_second_of_pair)
+      std::swap(accumulator_indexes[position - 1], accumulator_indexes[position]);
+  }
   return accumulator_indexes;
 }
 

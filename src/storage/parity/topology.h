@@ -36,7 +36,7 @@ class ParityTopology {
   // Returns nothing for a member that holds no parity.
   std::optional<AccumulatorRole> get_role(std::uint32_t member_index) const;
 
-  // Returns the accumulators that have a column for the member's domain, in ring order after the member. Members that
+  // Returns the accumulators that have a column for the member's domain, starting after the member. Members that
   // send at the same rate therefore send to different accumulators at all times.
   std::vector<std::uint32_t> list_accumulators(std::uint32_t member_index) const;
 
@@ -53,6 +53,8 @@ class ParityTopology {
     bool is_accumulator = false;
     std::size_t ring_index = 0;
     std::optional<std::uint32_t> partner_index;
+    // It and its predecessor are each other's partners.
+    bool is_second_of_pair = false;
   };
 
   using Ring = std::vector<std::uint32_t>;
