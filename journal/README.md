@@ -119,6 +119,7 @@ called the accumulator.
 - [transport-and-tls](transport-and-tls.md): One event loop for up to 999 peers.
 - [exchange-flow-control](exchange-flow-control.md): Grants, and many senders to one receiver.
 - [fair-grants](fair-grants.md): The order of grants that makes senders behind full uplinks finish together.
+- [rack-windows](rack-windows.md): One send window for each other rack, mutual parity partners, failed connections, and the check of links before a sort.
 - [own-pages](own-pages.md): Passing a member's pages to itself without a copy.
 - [thread-count](thread-count.md): Halving a worker's threads, and surviving the thread limit.
 - [two-hop-exchange](two-hop-exchange.md): Relays for large clusters of small workers. **Partly removed.** Its recovery by epochs has been removed. **Removed.** Merge groups have replaced it.

@@ -5,12 +5,13 @@
 
 #include "plan/parity_settings.h"
 #include "storage/parity/codec.h"
+#include "storage/parity/ring_assignment.h"
 
 namespace pipesort::plan {
 namespace {
 
 // The busiest source of a rebuild reads the mean, and this much of one layout's data.
-constexpr double kExcessLayoutCount = 0.73;
+constexpr double kExcessLayoutCount = 0.8;
 
 }  // namespace
 
@@ -26,9 +27,9 @@ RebuildLoad estimate_rebuild_load(const SortShape& shape, double rebuilt_fractio
 
   // For one lost node. The busiest source is in at least one of its rings, and at most in all.
   const double mean_reads = column_count / remaining_count;
-  // The lost node is a column in column_count groups. Its neighbors in the ring are columns in all but one of these,
-  // and the other nodes in all but two. In the rest each holds P or Q, which serve half of the rows.
-  const double neighbor_reads = (column_count - 0.5) / column_count;
+  // The lost node is a column in column_count groups, and so is its mutual partner. A small ring has no such pairs:
+  // there a neighbor holds P or Q of one of these groups, which serve half of the rows.
+  const double neighbor_reads = ring_size > storage::kMinRingDomainCount ? 1 : (column_count - 0.5) / column_count;
   const double max_reads =
       std::min(std::max(mean_reads + kExcessLayoutCount / layout_count, 1 / layout_count), neighbor_reads);
   const bool is_one_ring = remaining_count <= column_count + 1;

@@ -170,7 +170,7 @@ TEST(CostModelTest, OneRingSharesItsReadsAndManyRingsSpreadThem) {
   Cluster ring("tenth", 16);
   assume_input_parity(ring.nodes, ring.shape);
   const RebuildLoad ring_load = estimate_rebuild_load(ring.shape, 1.0 / 16, 15);
-  EXPECT_DOUBLE_EQ(ring_load.max_reads, 13.5 / 14);
+  EXPECT_DOUBLE_EQ(ring_load.max_reads, 1);
   EXPECT_DOUBLE_EQ(ring_load.shared_fraction, 12.0 / 14);
 
   Cluster rings("tenth", 400);
