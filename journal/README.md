@@ -223,6 +223,7 @@ called the accumulator.
 - [separate-machine-faults](separate-machine-faults.md): Network partitions and power loss on separate machines.
 - [known-issues-and-strict-failures](known-issues-and-strict-failures.md): Strict expected failures, and the known issues that were ended.
 - [check-of-changed-tests](check-of-changed-tests.md): Whether the tests that changed with these features are as strict as before.
+- [check-of-changed-tests-2](check-of-changed-tests-2.md): The same question for the tests that changed with joins and packed columns, and the failures of the first whole CI run.
 - [flaky-tests](flaky-tests.md): The causes of tests that failed only sometimes.
 - [operator-check](operator-check.md): Following the manual as a new operator.
 - [operator-check-0.3.0](operator-check-0.3.0.md): An upgrade to 0.3.0 and a week of nights, by the manual alone.

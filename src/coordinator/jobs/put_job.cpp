@@ -386,6 +386,8 @@ class PutJob final : public Job {
   }
 
   SpaceRequirement plan_expected_space(const ReplicaPlacement& placement) const {
+    // A stream reserves nothing, so its commit need not wait for any worker's confirmation.
+    if (is_duplicating_ && request_.expected_bytes() == 0) return {};
     SpaceRequirement upload_space;
     SpaceRequirement first_replica_space;
     const std::uint64_t file_bytes = choose_record_count(placement) * request_.record_size();

@@ -32,8 +32,8 @@ std::uint64_t ImportMonitor::request_check(ImportCheckScope scope) {
   ++request_count_;
   for (const auto& [name, worker] : cluster_.membership.get_workers()) {
     WorkerCheck& check = checks_[name];
-    if (scope == ImportCheckScope::kSuspectWorkers && !check.first_failure_seconds && !is_outdated(worker, check))
-      continue;
+    const bool is_suspect = check.first_failure_seconds || check.was_outdated || is_outdated(worker, check);
+    if (scope == ImportCheckScope::kSuspectWorkers && !is_suspect) continue;
     check.requested_number = request_count_;
     start_check_if_due(worker, check);
   }
@@ -56,6 +56,7 @@ void ImportMonitor::start_check_if_due(const WorkerInfo& worker, WorkerCheck& ch
   const bool is_due = check.requested_number > check.finished_number || is_outdated(worker, check) ||
                       cluster_.term.get_seconds() >= check.due_seconds;
   if (!is_due || check.task_id != 0 || !worker.is_live) return;
+  check.was_outdated = is_outdated(worker, check);
   check.started_number = request_count_;
   check.incarnation = worker.incarnation;
   check.known_bad_count = worker.bad_file_ids.size();
@@ -81,6 +82,7 @@ void ImportMonitor::continue_check(const WorkerInfo& worker, WorkerCheck& check)
     return;
   }
   const double now = cluster_.term.get_seconds();
+  check.was_outdated = false;
   check.finished_number = check.started_number;
   check.due_seconds = now + kMaxIntervalSeconds;
   if (check.has_failure) {

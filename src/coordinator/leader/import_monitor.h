@@ -50,6 +50,8 @@ class ImportMonitor {
     // Those of the task, by ID.
     std::map<std::uint64_t, CheckedFile> files;
     bool has_failure = false;
+    // It started because is_outdated() was true, so the worker is suspect until it ends.
+    bool was_outdated = false;
   };
 
   static bool is_outdated(const WorkerInfo& worker, const WorkerCheck& check);

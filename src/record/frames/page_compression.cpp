@@ -6,6 +6,7 @@
 #include "record/packed_ordinals.h"
 #include "util/copy_bytes.h"
 #include "util/error.h"
+#include "util/numeric.h"
 
 namespace pipesort::record {
 namespace {
@@ -28,6 +29,8 @@ constexpr double kMaxBacklogSeconds = 0.5;
 // Senders thus keep waiting for a little of their time, so the network stays full even if the CPU is short.
 constexpr double kCreditPerWaitSecond = 16;
 constexpr double kMaxCreditSeconds = 1;
+// A page of this size suffices to choose an encoding, even if the end of a step has left most of it empty.
+constexpr std::size_t kMinProbeBytes = 32 * kKiB;
 
 bool is_plain_page_size(const PageFormat& format, std::size_t size) {
   return size >= format.trailer_size && (size - format.trailer_size) % format.record_size == 0;
@@ -157,8 +160,8 @@ void PageCompressor::prepare_page(Buffer& page, Clock::time_point now) {
   const bool is_candidate =
       backlog_seconds_ > kBusyBacklogSeconds && credit_seconds_ > 0 && is_plain_page_size(format_, page.size());
   // The last page for a member may be too small to judge the records by.
-  const bool is_probe =
-      is_candidate && 2 * page.size() > page.capacity() && candidate_count_++ % kFramesPerEncodingChoice == 0;
+  const bool is_representative = 2 * page.size() > page.capacity() || page.size() >= kMinProbeBytes;
+  const bool is_probe = is_candidate && is_representative && candidate_count_++ % kFramesPerEncodingChoice == 0;
   if (is_candidate) {
     const std::optional<FrameEncoding> known_encoding = is_probe ? std::nullopt : encoding_;
     lock.unlock();

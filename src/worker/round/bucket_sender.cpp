@@ -125,6 +125,10 @@ void BucketSender::send_reads(PartitionLane& lane, const std::stop_token& stop) 
   std::optional<sort::RangeTable> table;
   for (std::optional<std::uint32_t> table_step;;) {
     submit_reads(stop);
+    // With a loaded read of any step, the thread can only be waiting for the peers to receive earlier steps.
+    const bool waits_for_peers = round_.state.read([this](const RoundState& /*state*/) {
+      return machine_->has_sendable_read(static_cast<std::uint32_t>(step_ranges_.size()));
+    });
     Stopwatch stopwatch;
     std::optional<ScopedBlock> block(std::in_place, Blocker::kChunks);
     std::uint32_t step = 0;
@@ -136,6 +140,7 @@ void BucketSender::send_reads(PartitionLane& lane, const std::stop_token& stop) 
           return taken_index;
         });
     block.reset();
+    if (waits_for_peers) lanes_.record_peer_wait(stopwatch.get_seconds());
     read_wait_seconds_ += stopwatch.restart();
     if (!index) {
       const auto take_marker = [this] {

@@ -47,6 +47,8 @@ class PartitionLanes {
 
   // Thread-safe.
   double get_page_wait_seconds() const { return page_wait_seconds_; }
+  // Lets the compressor use the `seconds` that a sender has waited for earlier steps to be received. Thread-safe.
+  void record_peer_wait(double seconds) { compressor_.record_wait(seconds); }
   // For pages that no partitioner fills. The caller has locked a lane, and holds one such page at most.
   Buffer acquire_page(const std::stop_token& stop);
   void send_page(std::uint32_t exchange_index, Buffer page);

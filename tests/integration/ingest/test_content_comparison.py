@@ -14,6 +14,7 @@ def make_records_with_crc(first_amount, suffix=""):
 
 
 ORIGINAL, CORRECTED = make_records_with_crc(100), make_records_with_crc(5000)
+SUFFIXED = make_records_with_crc(100, suffix="x")
 
 
 def test_repeated_put_notices_corrected_records(cluster, tmp_path):
@@ -35,15 +36,17 @@ def test_mirrored_import_rejects_different_copies(cluster):
     assert "differ in their records" in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
 
 
-@pytest.mark.parametrize("sort_options", [
-    [],
-    ["--unique", "first"],
-    ["--where", "0:1 < '6'"],
-    ["--where", "0:1 <> '3'", "--unique", "last"],
-], ids=["all", "unique", "filtered", "filtered-unique"])
-def test_verify_tells_other_records_from_the_input(cluster, sort_options):
+@pytest.mark.parametrize("sort_options, other_records", [
+    ([], CORRECTED),
+    ([], SUFFIXED),
+    (["--unique", "first"], CORRECTED),
+    (["--unique", "first"], SUFFIXED),
+    (["--where", "0:1 < '6'"], SUFFIXED),
+    (["--where", "0:1 <> '3'", "--unique", "last"], SUFFIXED),
+], ids=["all-other-keys", "all", "unique-other-keys", "unique", "filtered", "filtered-unique"])
+def test_verify_tells_other_records_from_the_input(cluster, sort_options, other_records):
     cluster.put_bytes("original", ORIGINAL)
-    cluster.put_bytes("corrected", make_records_with_crc(100, suffix="x"))
+    cluster.put_bytes("corrected", other_records)
     cluster.run("sort", "original", "sorted", "--key", "0:2", *sort_options)
     cluster.run("verify", "sorted", "--input", "original")
     error = cluster.run("verify", "sorted", "--input", "corrected", expected_exit_code=EXIT_FAILED).stderr

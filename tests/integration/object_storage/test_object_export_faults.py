@@ -122,7 +122,8 @@ def test_failed_export_leaves_nothing(start_s3_cluster, store, bucket, operation
 )
 def test_failed_replacement_keeps_the_old_export(cluster, store, bucket, operation, name, deletes_marker):
     cluster.run("export", "data", f"{ROOT}/night")
-    old_contents = {key: stored.data for key, stored in store.objects.items()}
+    old_objects = dict(store.objects)
+    old_contents = {key: stored.data for key, stored in old_objects.items()}
     is_selected = select_requests(operation, name)
     # The first part of _SUCCESS is that of the rollback.
     counter = itertools.count()
@@ -130,6 +131,7 @@ def test_failed_replacement_keeps_the_old_export(cluster, store, bucket, operati
         make_error(403, "Denied") if is_selected(request) and next(counter) else store.carry_out(request)
     )
     cluster.run(*EXPORT, "--replace", expected_exit_code=EXIT_FAILED)
+    assert deletes_marker or store.objects == old_objects
     wait_until(lambda: store.objects.keys() == old_contents.keys(), "only the old export remains")
     assert_complete_export(bucket)
     assert {key: stored.data for key, stored in store.objects.items()} == old_contents

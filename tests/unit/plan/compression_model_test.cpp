@@ -45,7 +45,11 @@ TEST_F(LargeSortModelTest, CompressedDatasetsGainAboutTheirRatioOnEveryRouteButR
     const pb::Prediction plain = predict();
     compress_datasets(2.6);
     EXPECT_THAT(plain.seconds() / predict().seconds(), AllOf(Ge(2.1), Le(3.2))) << route;
-    EXPECT_GE(predict().reserved_bytes_per_node(), plain.reserved_bytes_per_node()) << route;
+    // Buckets in memory reserve nothing, and compression takes some of that memory.
+    const std::uint64_t plain_bytes = plain.reserved_bytes_per_node();
+    const std::uint64_t max_excess_bytes = route == pb::grouped ? plain_bytes / 100 : 0;
+    EXPECT_THAT(predict().reserved_bytes_per_node(), AllOf(Ge(plain_bytes), Le(plain_bytes + max_excess_bytes)))
+        << route;
   }
 }
 

@@ -121,6 +121,21 @@ TEST_F(PageCompressionTest, PagesAreCompressedOnlyIfSendersWaitAndTheNetworkIsBu
   EXPECT_EQ(count_compressed_pages(/*load=*/0.6, /*has_waits=*/true), 0);
 }
 
+TEST_F(PageCompressionTest, MostlyEmptyPageOfManyRecordsIsCompressed) {
+  constexpr std::size_t kSize = 50'000;
+  const auto arena = std::make_shared<MemoryArena>(2 * kMiB);
+  PageCompressor compressor({100, 0}, kNetworkBytesPerSecond);
+  compressor.record_wait(1);
+  const Clock::time_point now = Clock::now();
+  for (const bool is_network_busy : {false, true}) {
+    Buffer page = arena->allocate(kMiB);
+    page.resize(kSize);
+    RecordGenerator({"transactions", 100, 1'000'000}).generate(0, page.get_bytes());
+    compressor.prepare_page(page, now);
+    EXPECT_EQ(page.size() < kSize * 2 / 3, is_network_busy);
+  }
+}
+
 TEST_F(PageCompressionTest, CompressionStartsWhenTheRecordsBecomeCompressible) {
   EXPECT_EQ(count_compressed_pages(/*load=*/3, /*has_waits=*/true, "uniform"), 0);
   EXPECT_GE(count_compressed_pages(/*load=*/3, /*has_waits=*/true), 200 - kFramesPerEncodingChoice);

@@ -37,12 +37,14 @@ TEST(AccessPolicyTest, DocumentsOfAMonitorHaveNoFieldForAKey) {
                                      pb::Prediction::descriptor(), pb::CoordinatorList::descriptor()}) {
     EXPECT_THAT(list_bytes_fields(*document), testing::IsEmpty());
   }
-  // A job's status repeats its request. The coordinator passes each through hide_literals().
+  // A job's status repeats its request, which is a sort or a join. The coordinator passes each through hide_literals().
   EXPECT_THAT(list_bytes_fields(*pb::JobList::descriptor()),
-              testing::ElementsAre("pipesort.pb.RecordFilter.omitted_keys"));
+              testing::ElementsAre("pipesort.pb.RecordFilter.omitted_keys", "pipesort.pb.RecordFilter.omitted_keys"));
   pb::JobStatus status;
   status.mutable_request()->mutable_sort()->mutable_filter()->set_omitted_keys("4111111111111111");
   EXPECT_THAT(hide_literals(status).request().sort().filter().omitted_keys(), testing::IsEmpty());
+  status.mutable_request()->mutable_join()->mutable_filter()->set_omitted_keys("4111111111111111");
+  EXPECT_THAT(hide_literals(status).request().join().filter().omitted_keys(), testing::IsEmpty());
 }
 
 }  // namespace
