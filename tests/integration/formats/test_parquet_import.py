@@ -48,7 +48,9 @@ def list_writing_workers(cluster):
 
 
 @pytest.mark.parametrize("is_in_store", [False, True])
-def test_large_file_is_divided_by_row_groups(cluster, store, feed, tmp_path, is_in_store):
+def test_large_file_is_divided_by_row_groups(start_cluster, store, feed, tmp_path, is_in_store):
+    """The disks are emulated, because an import avoids those that other load on the host has made very slow."""
+    cluster = start_cluster(nodes=4, disks=2, disk_bandwidth="50MB/s", **make_s3_options(store.endpoint, tmp_path))
     last_rows = make_payments(3, len(ROWS))
     for name, data in {**feed, "9.csv": format_payments(last_rows)}.items():
         if is_in_store:
