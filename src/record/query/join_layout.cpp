@@ -61,6 +61,17 @@ bool lies_inside_key(const pb::SchemaField& field, std::span<const KeyField> key
   return std::ranges::any_of(key, [&](const KeyField& key_field) { return lies_inside(field, key_field); });
 }
 
+// An unmatched right record copies its key into the left side, where that would mark `field` as present.
+void require_presence_outside_key(const pb::DatasetHeader& header, const pb::SchemaField& field,
+                                  std::span<const KeyField> key) {
+  pb::SchemaField matched;
+  matched.set_offset(field.presence().offset());
+  matched.set_length(1);
+  if (!lies_inside_key(matched, key)) return;
+  throw InvalidInputError("the key of dataset {} includes matched_offset={} of its field {}; make it the right input",
+                          header.name(), matched.offset(), field.name());
+}
+
 // Gives `key_field` a field if it has none. That is a column unless other columns show its bytes in every record.
 void add_key_column(const KeyField& key_field, const std::string& name, bool is_side_missing,
                     std::vector<pb::SchemaField>& fields) {
@@ -189,6 +200,7 @@ std::vector<pb::SchemaField> JoinLayout::list_fields(int side, const pb::Dataset
     if (may_be_missing && side == kLeft && lies_inside_key(field, key)) {
       field.clear_presence();
     } else if (field.has_presence()) {
+      if (may_be_missing && side == kLeft) require_presence_outside_key(header, field, key);
       // The filler of this side makes the field absent too.
       field.mutable_presence()->set_offset(offset + field.presence().offset());
     } else if (may_be_missing) {

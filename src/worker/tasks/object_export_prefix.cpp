@@ -229,9 +229,6 @@ void ObjectExportPrefix::clean_generation(const pb::ExportGeneration& generation
       client_.try_complete_upload(rollback, {objects.rollback_part_etag()}, stop_);
     client_.try_abort_upload(rollback, stop_);
   }
-  // A marker may list the replaced objects, even if it cannot be parsed.
-  if (!objects.replaced_ids().empty() && !client_.read_small_object(get_marker_url(), stop_))
-    delete_unpublished_objects({objects.replaced_ids().begin(), objects.replaced_ids().end()});
 }
 
 void ObjectExportPrefix::abort_uploads(std::uint64_t generation_id) const {

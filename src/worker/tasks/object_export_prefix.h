@@ -35,7 +35,8 @@ class ObjectExportPrefix {
   // `marker`. Aborts the uploads that lost workers have left.
   void publish(const pb::ObjectExportTask& task, pb::ExportMarker marker) const;
   // Aborts the uploads of an abandoned generation, and deletes its objects unless _SUCCESS names them. Restores the
-  // export that it was replacing, or if the deletion of that has begun, finishes it.
+  // marker that it was replacing, unless the deletion of that export has begun. It deletes no replaced object, because
+  // a late request or a later job may have removed the marker of an export that is still complete.
   void clean_generation(const pb::ExportGeneration& generation) const;
 
  private:

@@ -85,6 +85,18 @@ def test_outputs_can_be_joined_again_and_keep_their_absent_fields(cluster, tmp_p
     assert get_rows(cluster, "totals")[1:] == [["B", "0", "1"], ["L", "0", "2"], ["R", "0", "1"]]
 
 
+def test_right_key_cannot_mark_absent_left_fields_as_present(cluster, tmp_path):
+    schema = write_schema(tmp_path / "schema.toml", [Column("id", 0, 1), Column("value", 1, 1, "int-be")])
+    for name, record in {"first": b"B\0", "second": b"L\0"}.items():
+        put_sorted(cluster, name, [record], "id", schema=schema)
+    cluster.run("join", "second", "first", "pair", "--type", "left")
+    cluster.run("sort", "pair", "pair", "--replace", "--key", "matched")
+    invocation = cluster.run("join", "pair", "first", "output", "--type", "full", expected_exit_code=EXIT_INVALID_INPUT)
+    assert "make it the right input" in invocation.stderr
+    cluster.run("join", "first", "pair", "output", "--type", "full")
+    assert get_lines(cluster, "output")[1:] == ["B,0,,,,,L", "L,,L,0,,L,R"]
+
+
 @needs_parquet
 def test_absent_fields_are_null_in_parquet(cluster, tmp_path):
     types = {"int-le": bytes(4), "float-be": bytes(8), "text": b"  ", "bytes": b"  ", "packed": b"\x0c"}
