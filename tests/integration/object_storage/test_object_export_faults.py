@@ -161,6 +161,25 @@ def test_object_that_appears_during_a_replacement_keeps_the_old_export(cluster, 
     assert_complete_export(bucket)
 
 
+def test_marker_deletion_that_arrives_after_a_cancellation_keeps_the_old_objects(cluster, store, bucket):
+    cluster.run("export", "data", f"{ROOT}/night")
+    old_objects = {key: stored for key, stored in store.objects.items() if key != "night/_SUCCESS"}
+    # Worker 0 starts its cleanup only after the deletion.
+    cluster.kill_workers_and_wait(0)
+    gate = RequestGate(store, select_requests("delete", "_SUCCESS"))
+    export = cluster.spawn(*EXPORT, "--replace")
+    gate.wait_for_request()
+    cluster.run("cancel", "job")
+    export.wait(EXIT_CANCELLED)
+    wait_until(lambda: not bucket.has_uploads("night/"), "no upload remains")
+    gate.open()
+    wait_until(lambda: "night/_SUCCESS" not in store.objects, "the marker is deleted")
+    cluster.start()
+    # Worker 0 completes its cleanup before it inspects the prefix for this job.
+    assert "no _SUCCESS lists" in cluster.run(*EXPORT, expected_exit_code=EXIT_REFUSED).stderr
+    assert store.objects == old_objects
+
+
 def test_cleanup_that_reads_a_corrupt_marker_keeps_the_old_export(cluster, store, bucket):
     cluster.run("export", "data", f"{ROOT}/night")
     has_failed = threading.Event()
