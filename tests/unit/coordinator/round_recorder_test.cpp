@@ -417,6 +417,11 @@ TEST_F(HardwareLimitTest, DataBeyondTheMemoryIsRereadOrSpilled) {
   }
 }
 
+TEST_F(HardwareLimitTest, IsUnknownWithAWorkerThatHasNotRegistered) {
+  workers_.rbegin()->second.hardware.Clear();
+  EXPECT_EQ(compute_limits({.record_count = 1000}).limit_seconds(), 0);
+}
+
 TEST_F(HardwareLimitTest, IsUnknownWithAnUncalibratedDisk) {
   workers_.begin()->second.hardware.mutable_disks(1)->Clear();
   EXPECT_EQ(compute_limits({.record_count = 1000}).limit_seconds(), 0);

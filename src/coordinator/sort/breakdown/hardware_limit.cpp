@@ -29,6 +29,8 @@ pb::ResourceLimit& add_limit(const char* resource, double bytes_per_second, doub
 
 void add_disk_limit(const plan::SortShape& shape, const StoredFractions& stored,
                     std::span<const WorkerInfo* const> workers, pb::SortBreakdown& breakdown) {
+  // A new leader does not know the hardware of a worker that has not registered with it.
+  if (std::ranges::any_of(workers, [](const WorkerInfo* worker) { return worker->hardware.disks().empty(); })) return;
   // In bytes of records, which are compressed there as in the input.
   double memory_bytes = 0;
   for (const WorkerInfo* worker : workers)
@@ -43,7 +45,6 @@ void add_disk_limit(const plan::SortShape& shape, const StoredFractions& stored,
   const double write_fraction = (output_bytes + spilled_bytes) / (input_bytes + overflow_bytes + output_bytes);
   double rate = 0;
   for (const WorkerInfo* worker : workers) {
-    if (worker->hardware.disks().empty()) return;
     for (int index = 0; index < worker->hardware.disks_size(); ++index) {
       const pb::DiskRates& disk = worker->hardware.disks(index);
       if (!worker->is_disk_usable(index)) continue;
