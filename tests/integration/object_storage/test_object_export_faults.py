@@ -9,6 +9,7 @@ from harness.api import wait_for_leader
 from harness.object_store import GATE_TIMEOUT_SECONDS, ROOT, Bucket, RequestGate
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
+from harness.snapshots import start_workers
 from harness.waiting import wait_until
 from s3_mock import MockStore, Response, make_error, store_bytes
 
@@ -136,6 +137,29 @@ def test_failed_replacement_keeps_the_old_export(cluster, store, bucket, operati
     assert_complete_export(bucket)
     assert {key: stored.data for key, stored in store.objects.items()} == old_contents
     assert (("delete", "night/_SUCCESS") in store.history) == deletes_marker
+
+
+def test_cleanup_of_a_returning_worker_keeps_the_old_export_during_a_later_replacement(cluster, store, bucket):
+    cluster.run("export", "data", f"{ROOT}/night")
+    old_keys = set(store.objects)
+    cluster.kill_workers_and_wait(2)
+    is_part = select_requests("upload_part")
+    store.intercept = lambda request: make_error(403, "Denied") if is_part(request) else store.carry_out(request)
+    cluster.run(*EXPORT, "--replace", expected_exit_code=EXIT_FAILED)
+    # The second attempt is held after it has deleted the old _SUCCESS.
+    gate = RequestGate(store, select_requests("complete"))
+    export = cluster.spawn(*EXPORT, "--replace")
+    gate.wait_for_request()
+    store.history.clear()
+    start_workers(cluster, 2)
+    wait_until(lambda: ("abort", "night/_SUCCESS") in store.history, "worker 2 cleans up the first attempt")
+    wait_until(lambda: not cluster.count_threads("worker", 2, "task"), "worker 2 has no tasks")
+    cluster.run("cancel", "job")
+    export.wait(EXIT_CANCELLED)
+    wait_until(lambda: "night/_SUCCESS" in store.objects, "the old _SUCCESS is restored")
+    gate.open()
+    assert set(store.objects) == old_keys
+    assert_complete_export(bucket)
 
 
 def test_replacement_deletes_the_old_objects_last_and_never_beside_a_marker(cluster, store, bucket):
