@@ -231,6 +231,7 @@ called the accumulator.
 - [independent-check-0.4.0](independent-check-0.4.0.md): A check of the promises of 0.4.0 under combined features and faults.
 - [independent-check-0.4.1](independent-check-0.4.1.md): Bugs under combined faults, and a second reading of the changed tests.
 - [independent-checks-0.4.0](independent-checks-0.4.0.md): A first reading of the manual, two upgrades from 0.3.0, and three weeks of nights.
+- [check-of-compatibility](check-of-compatibility.md): Data of 0.5.0 after lost workers, exports and tokens through failovers, and the tarball.
 - [check-of-exports-and-job-ids](check-of-exports-and-job-ids.md): What a second reading of the replaced tests found.
 - [check-of-joins-and-parquet](check-of-joins-and-parquet.md): Joins and Parquet input against DuckDB, and a cleanup that deleted a replaced export.
 
