@@ -28,3 +28,4 @@ turn an expected failure into an ordinary test. All runs had load averages of 80
 | `test_whole_reads_of_a_tmpfs_file_succeed_only_with_the_imported_records`, once | A submission waits for the check of a worker whose replica has just been marked. If a tick had already started that check, the worker no longer counted as suspect. The job then failed without the reason, and would also have failed on a restored file | The worker stays suspect until that check ends |
 | `test_slow_links_carry_fewer_bytes_of_compressible_records[grouped]` | It looked like chance, but the ratio was 0.80 in every run. Pages are compressed only in time that a sender has waited for a free page. In a merge with small steps it waits for the steps instead, and its pages are too empty to probe. Unequal shares had hidden that | The wait for steps counts, and 32 KiB suffice for a probe |
 | `test_large_file_is_divided_by_row_groups[True]`, 2 of 3 runs | The test was wrong. It expects four writers, but an import avoids disks that are three times as slow as the others, and the previous job had measured the host's busy disk | The same assertions on a new cluster with equal, emulated disks |
+| `test_example_configurations_form_a_cluster_that_survives_the_runbook` | The headings of the runbook had moved up one level | The test looks for that level |

@@ -69,7 +69,7 @@ class ExampleDeployment:
 
 def read_runbook_script(heading):
     runbook = (REPOSITORY / "docs" / "catalog.md").read_text()
-    return re.search(f"### {heading}.*?```sh\n(.*?)```", runbook, re.DOTALL).group(1)
+    return re.search(f"## {heading}\n.*?```sh\n(.*?)```", runbook, re.DOTALL).group(1)
 
 
 def replace_etcd_member(deployment, process):
