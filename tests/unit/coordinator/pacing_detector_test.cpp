@@ -83,6 +83,14 @@ TEST_F(PacingDetectorTest, NobodyIsBlamedWhileMostProcessorsAreBusy) {
   EXPECT_THAT(detector_.find_pacing_members(0), IsEmpty());
 }
 
+TEST_F(PacingDetectorTest, NobodyIsBlamedForAGroupThatItsDisksLimit) {
+  form_groups(4, 50);
+  for (PacedMember& member : members_) member.disk_busy_fraction = 0.97;
+  saturate_member(70, 0.6);
+  run_for(300);
+  EXPECT_THAT(detector_.find_pacing_members(0), IsEmpty());
+}
+
 TEST_F(PacingDetectorTest, SmallGroupNeedsEveryMember) {
   form_groups(2, 4);
   saturate_member(1, 0.75);
@@ -105,13 +113,15 @@ TEST_F(PacingDetectorTest, SingleGroupIsComparedWithThePlan) {
   EXPECT_THAT(detector_.find_pacing_members(kChangeSeconds), ElementsAre(7));
 }
 
-TEST_F(PacingDetectorTest, DistributionNamesMembersThatWereSaturatedForLong) {
+TEST_F(PacingDetectorTest, DistributionNamesTheMemberOfAGroupThatWasSaturatedForMostOfIt) {
   form_groups(2, 50, /*is_merge=*/false);
-  run_for(200);
+  run_for(50);
   saturate_member(3, 1);
-  run_for(70);
+  run_for(50);
+  saturate_member(2, 1);
+  run_for(100);
   saturate_member(60, 1);
-  run_for(30);
+  run_for(100);
   EXPECT_THAT(detector_.predict_pacing_members(), ElementsAre(3));
 }
 

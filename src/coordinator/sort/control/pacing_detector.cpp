@@ -16,8 +16,9 @@ constexpr double kGroupRateNoiseFraction = 0.03;
 // Less than this may be one pause.
 constexpr double kMinPacingLostSeconds = 2.5;
 constexpr double kMinSaturatedSeconds = 20;
-// On 400 machines, a group with a saturated member merged 10 to 20% slower; see journal/pacing-members.md.
-constexpr double kExpectedPacingFraction = 0.1;
+// On 400 machines, a group with a saturated member merged 10 to 20% slower, and most episodes of a distribution had
+// ended by then; see journal/pacing-members.md.
+constexpr double kExpectedPacingFraction = 0.04;
 
 // Returns the part of a group's time that it costs if one of its members has no range.
 double get_takeover_fraction(double member_count) { return 1 / std::max(1.0, member_count - 1); }
@@ -41,7 +42,10 @@ void PacingDetector::add_members(std::span<const PacedMember> members, double se
     if (is_saturated) state.saturated_seconds += elapsed_seconds;
     const bool is_pacing =
         is_saturated && reference_rate > 0 && member.output_record_count < member.planned_record_count;
-    const double lost_fraction = is_pacing ? 1 - group.rate.get_rate() / reference_rate - kGroupRateNoiseFraction : 0;
+    // A group can gain no more than the idle time of its disks.
+    const double pace =
+        is_pacing ? std::max(group.rate.get_rate() / reference_rate, group.disk_busy_sum / group.member_count) : 1;
+    const double lost_fraction = is_pacing ? 1 - pace - kGroupRateNoiseFraction : 0;
     state.lost_seconds += elapsed_seconds * (lost_fraction - get_takeover_fraction(group.member_count));
     state.observed_seconds += elapsed_seconds;
     if (state.lost_seconds <= 0) state.lost_seconds = state.observed_seconds = 0;
@@ -55,6 +59,7 @@ void PacingDetector::update_groups(std::span<const PacedMember> members, double 
     ++group.member_count;
     group.output_record_count += member.output_record_count;
     group.planned_record_count += member.planned_record_count;
+    group.disk_busy_sum += member.disk_busy_fraction;
   }
   for (auto& [index, group] : groups) {
     const auto previous = groups_.find(index);
@@ -98,14 +103,20 @@ std::vector<std::uint32_t> PacingDetector::find_pacing_members(double change_sec
 }
 
 std::vector<std::uint32_t> PacingDetector::predict_pacing_members() const {
-  std::vector<std::uint32_t> indexes;
+  // By group index. The member that has been saturated the longest sets the pace.
+  std::map<std::uint32_t, std::uint32_t> slowest_indexes;
   for (const auto& [index, member] : members_) {
     const auto group = groups_.find(member.group_index);
     if (member.saturated_seconds < kMinSaturatedSeconds || group == groups_.end()) continue;
     const double saturated_fraction = member.saturated_seconds / (check_seconds_ - start_seconds_);
-    if (kExpectedPacingFraction * saturated_fraction > get_takeover_fraction(group->second.member_count))
-      indexes.push_back(index);
+    if (kExpectedPacingFraction * saturated_fraction <= get_takeover_fraction(group->second.member_count)) continue;
+    std::uint32_t& slowest_index = slowest_indexes.try_emplace(member.group_index, index).first->second;
+    if (member.saturated_seconds > members_.at(slowest_index).saturated_seconds) slowest_index = index;
   }
+  std::vector<std::uint32_t> indexes;
+  indexes.reserve(slowest_indexes.size());
+  for (const auto& [group_index, index] : slowest_indexes) indexes.push_back(index);
+  std::ranges::sort(indexes);
   return indexes;
 }
 

@@ -14,6 +14,8 @@ struct PacedMember {
   std::uint32_t group_index = 0;
   // The recent mean, including the time in which its threads have waited for a core.
   double cpu_busy_fraction = 0;
+  // The recent mean over its disks.
+  double disk_busy_fraction = 0;
   // Of this round. Both are zero in a distribution round.
   double output_record_count = 0;
   double planned_record_count = 0;
@@ -32,8 +34,8 @@ class PacingDetector {
   // otherwise every member that has delayed its group. The indexes ascend.
   std::vector<std::uint32_t> find_pacing_members(double change_seconds) const;
 
-  // For a distribution round. Returns the members that have been saturated for so much of it that they would delay
-  // the merge, which needs more CPU time. The indexes ascend.
+  // For a distribution round. Returns at most one member of each group: the one that has been saturated the longest,
+  // if that would delay the merge, which needs more CPU time. The indexes ascend.
   std::vector<std::uint32_t> predict_pacing_members() const;
 
  private:
@@ -41,6 +43,7 @@ class PacingDetector {
     double member_count = 0;
     double output_record_count = 0;
     double planned_record_count = 0;
+    double disk_busy_sum = 0;
     // Of the output, for each member.
     RateMeter rate;
   };

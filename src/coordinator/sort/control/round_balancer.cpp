@@ -34,6 +34,7 @@ std::vector<PacedMember> list_paced_members(const pb::RoundPlan& plan, const Rou
         {.member_index = static_cast<std::uint32_t>(index),
          .group_index = plan.members(index).group_index(),
          .cpu_busy_fraction = worker->second.load.get_means(WorkerLoad::kCpu).busy_fraction,
+         .disk_busy_fraction = worker->second.load.get_disk_busy_fraction(),
          .output_record_count = static_cast<double>(members.get_progress(index).output_record_count()),
          .planned_record_count = is_merge ? static_cast<double>(plan.reread().ranges(index).record_count()) : 0});
   }
@@ -96,14 +97,14 @@ bool RoundBalancer::check_disks(bool may_end_round) {
   return true;
 }
 
-// A round that ends anyway decides without the cost of a change.
+// A merge round that ends anyway decides without the cost of a change.
 bool RoundBalancer::check_pacing(bool may_end_round) {
   if (!pacing_detector_ || plan_.kind() == pb::direct_round || parameters_.partition_control.is_active()) return false;
   pacing_detector_->add_members(list_paced_members(plan_, members_, context_.get_workers()), context_.get_seconds(),
                                 plan_.predicted_merge_seconds());
   std::vector<std::uint32_t> indexes;
   if (plan_.kind() == pb::distribution_round) {
-    if (!plan_.is_truncated() && !is_scan_mostly_complete(members_)) return false;
+    if (!is_scan_mostly_complete(members_)) return false;
     indexes = pacing_detector_->predict_pacing_members();
   } else if (plan_.is_truncated()) {
     indexes = pacing_detector_->find_pacing_members(/*change_seconds=*/0);
