@@ -61,3 +61,46 @@ The cures of the first night were tested on at most 96 workers, behind a model o
 2. At 100 TB the disks limit as much as the uplinks. How far is that night from 1,500 s, with a machine destroyed late in the merge?
 
 Only the night itself answers the second.
+
+## The second night: 100 TB in 2,156 s
+
+Commit a527f31e, one run, on the same test bed, with one input dataset. One machine was destroyed at about 1,775 s, when four fifths
+of the output were written. `verify --input` passed. 0.5.0 took 2,677 s, the target is 1,500, and the planner predicted 1,346.
+The limit is **1,153 s** for the uplinks (1,092 for the disks), so the night took **1.87 times** that.
+
+| Rounds | Seconds | Half, 90%, last | Uplinks, disks, CPU | What ended them |
+| --- | --- | --- | --- | --- |
+| Link check and sample | to 7 | | | The slow link was found before the first round |
+| Distribution 1 | to 172 | | 94%, 86%, 13% | A machine with a fifth of the needed CPU speed |
+| Distribution 2 | to 731 | Half had ended at 701 | 84%, 87%, 12% | Another such machine |
+| Distribution 3 | to 919 | 750, 831, 918 | 34%, 41%, 4% | The last sender was late, and two holders had slow disks |
+| Distribution 4 | to 978 | 942, 969, 977 | 29%, 46%, 4% | Complete |
+| Merges 5 to 9 | to 1,672 | | 70 to 78%, 90 to 95%, 11% | [The rule for saturated members](pacing-members.md), five times |
+| Merge 10 | to 1,791 | | 70%, 90%, 11% | The destroyed machine |
+| Distribution 11 | to 1,818 | 1,810, 1,812, 1,817 | 23%, 70%, 5% | Complete |
+| Merge 12 | to 2,135 | 1,951, 2,108, 2,122 | 43%, 50%, 6% | Complete |
+| Rebuilding, encoding and commit | to 2,156 | | 1%, 1% | |
+
+For each input byte, the disks moved 4.75 bytes and the uplinks 2.20, and 0.263 were stored as parity.
+
+**The first question has a good answer.** The sockets retransmitted 0.7% of their bytes in the first two minutes instead of 10.6%.
+No healthy link was blamed, no worker was falsely declared down, and the first round kept the uplinks 94% full.
+
+What stands between this night and the target, by its cost. Only the second item has been changed since.
+
+1. **Some senders starved: about 280 s,** from the median sender's end at 701 s to the start of the merge. About 70 senders had much of
+   their input left at 731 s, and three of them over half. They then sent it at the rate of their own disks, while all others waited. The worst had
+   sent 7.6 MB/s in round 1 and 3.6 in round 2, where a sender needs 10. Its CPU was half idle and its disks a third idle, and it had the most left, so
+   the [grants](fair-grants.md) should have favoured it. The breakdown says that the late senders waited for grants. **The cause is unknown.**
+   The disks of the median holder were 97% busy, which they were not at 40 TB, so reproduce it with holders that their disks limit.
+2. **The rule for saturated members fed on itself.** It took the ranges of 78 workers. The median member's disks were then saturated, with 17 to 25 seeks each
+   second instead of 7, while a fifth of the workers wrote nothing. The racks wrote 3.3 GB/s at first and 2.9 at the end, where 3.8 are needed, and five changes of rounds
+   cost about 15 s each. The rule now spares groups whose disks are busy, and has a bound.
+3. **The groups drifted apart: 170 s** from the median member's end to the last. The slowest rack had 2 GB for each member in the last round, and the median
+   member 0.8. No group can take over keys of another, whose buckets lie behind its uplink. Much of the drift came from item 2.
+4. **Every loss or removal rebuilds input at 14 times its size.** Rounds 1 and 2 rebuilt up to 13 GB of input for three workers that were alive, which is about 180 GB of reads and 45 s of the uplinks.
+   A further 184 GB were shared reads.
+5. **Parity took 0.263 of the output instead of 0.143,** about 40 s of the disks. Each truncated round leaves incomplete rows, and members without a range leave empty columns.
+6. **The destroyed machine** stopped the merge for about 40 s, including its detection. Seven finished ranges were merged again, and 77 GB encoded again.
+
+The list of a job's events is limited, so `status` showed none of the later ones. The coordinator's log had them.

@@ -28,13 +28,13 @@ busy during the distribution.
 While a member's processor is saturated, it is charged with the time that its group loses against the fastest group, as far as
 its disks are idle, and less
 what the others would need for its range. The round ends once that has reached the cost of a change of rounds, if the rest
-of the round would lose twice as much again. Every member with a charge then loses its range, so one change serves several.
+of the round would lose twice as much again. In each group the member with the highest charge then loses its range, so one change serves several, until 6% of a group have none.
 A round that ends for another reason applies the charges for free, and so does the end of the distribution for one member of each
 group that was saturated for half of it.
 
 **The first version did harm.** It had no condition on the disks, and took the range from every member that was saturated for a
-fifth of any distribution round. In the night of 100 TB it blamed 31 workers. Their moved ranges cost seeks on disks that were the
-limit already, which slowed the groups, for which it then blamed further members and ended a round. The present rule has not run on 400 machines.
+fifth of any distribution round. In the night of 100 TB it blamed 16 workers before the merge. Their moved ranges cost seeks on disks that were the
+limit already, which slowed the groups. For that it blamed further members, without any bound, and ended five merge rounds. The present rule has not run on 400 machines.
 
 ## The gain
 

@@ -91,6 +91,17 @@ TEST_F(PacingDetectorTest, NobodyIsBlamedForAGroupThatItsDisksLimit) {
   EXPECT_THAT(detector_.find_pacing_members(0), IsEmpty());
 }
 
+TEST_F(PacingDetectorTest, GroupGivesUpOneRangeAtATimeAndFewInAll) {
+  form_groups(4, 50);
+  for (const std::uint32_t index : {100, 101, 102}) members_[index].planned_record_count = 0;
+  saturate_member(71, 0.6);
+  saturate_member(120, 0.6);
+  run_for(20);
+  saturate_member(70, 0.6);
+  run_for(60);
+  EXPECT_THAT(detector_.find_pacing_members(kChangeSeconds), ElementsAre(71));
+}
+
 TEST_F(PacingDetectorTest, SmallGroupNeedsEveryMember) {
   form_groups(2, 4);
   saturate_member(1, 0.75);

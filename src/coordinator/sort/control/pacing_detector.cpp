@@ -20,6 +20,9 @@ constexpr double kMinSaturatedSeconds = 20;
 // ended by then; see journal/pacing-members.md.
 constexpr double kExpectedPacingFraction = 0.04;
 
+// Each moved range costs seeks, so a group with this part of its members idle keeps the ranges of the others.
+constexpr double kMaxIdleMemberFraction = 0.06;
+
 // Returns the part of a group's time that it costs if one of its members has no range.
 double get_takeover_fraction(double member_count) { return 1 / std::max(1.0, member_count - 1); }
 
@@ -60,6 +63,7 @@ void PacingDetector::update_groups(std::span<const PacedMember> members, double 
     group.output_record_count += member.output_record_count;
     group.planned_record_count += member.planned_record_count;
     group.disk_busy_sum += member.disk_busy_fraction;
+    group.idle_count += member.planned_record_count == 0 ? 1 : 0;
   }
   for (auto& [index, group] : groups) {
     const auto previous = groups_.find(index);
@@ -90,8 +94,9 @@ std::vector<std::uint32_t> PacingDetector::find_pacing_members(double change_sec
   for (const auto& [index, member] : members_) {
     const auto entry = groups_.find(member.group_index);
     if (member.lost_seconds < kMinPacingLostSeconds || entry == groups_.end()) continue;
-    indexes.push_back(index);
     const Group& group = entry->second;
+    if (group.idle_count >= kMaxIdleMemberFraction * group.member_count) continue;
+    indexes.push_back(index);
     const double remaining_seconds =
         (check_seconds_ - start_seconds_) * (group.planned_record_count / std::max(1.0, group.output_record_count) - 1);
     // Most episodes end by themselves, so one must first have cost as much as the change would.
@@ -99,25 +104,35 @@ std::vector<std::uint32_t> PacingDetector::find_pacing_members(double change_sec
         member.lost_seconds >= change_seconds &&
         remaining_seconds * member.lost_seconds / member.observed_seconds >= get_min_gain_seconds(change_seconds);
   }
-  return is_change_faster ? indexes : std::vector<std::uint32_t>();
+  return is_change_faster ? select_slowest_members(indexes, &Member::lost_seconds) : std::vector<std::uint32_t>();
 }
 
 std::vector<std::uint32_t> PacingDetector::predict_pacing_members() const {
-  // By group index. The member that has been saturated the longest sets the pace.
-  std::map<std::uint32_t, std::uint32_t> slowest_indexes;
+  std::vector<std::uint32_t> indexes;
   for (const auto& [index, member] : members_) {
     const auto group = groups_.find(member.group_index);
     if (member.saturated_seconds < kMinSaturatedSeconds || group == groups_.end()) continue;
     const double saturated_fraction = member.saturated_seconds / (check_seconds_ - start_seconds_);
-    if (kExpectedPacingFraction * saturated_fraction <= get_takeover_fraction(group->second.member_count)) continue;
-    std::uint32_t& slowest_index = slowest_indexes.try_emplace(member.group_index, index).first->second;
-    if (member.saturated_seconds > members_.at(slowest_index).saturated_seconds) slowest_index = index;
+    if (kExpectedPacingFraction * saturated_fraction > get_takeover_fraction(group->second.member_count))
+      indexes.push_back(index);
   }
-  std::vector<std::uint32_t> indexes;
-  indexes.reserve(slowest_indexes.size());
-  for (const auto& [group_index, index] : slowest_indexes) indexes.push_back(index);
-  std::ranges::sort(indexes);
-  return indexes;
+  return select_slowest_members(indexes, &Member::saturated_seconds);
+}
+
+std::vector<std::uint32_t> PacingDetector::select_slowest_members(std::span<const std::uint32_t> indexes,
+                                                                  double Member::*seconds) const {
+  // By group index.
+  std::map<std::uint32_t, std::uint32_t> slowest_indexes;
+  for (const std::uint32_t index : indexes) {
+    const Member& member = members_.at(index);
+    std::uint32_t& slowest_index = slowest_indexes.try_emplace(member.group_index, index).first->second;
+    if (member.*seconds > members_.at(slowest_index).*seconds) slowest_index = index;
+  }
+  std::vector<std::uint32_t> selected;
+  selected.reserve(slowest_indexes.size());
+  for (const auto& [group_index, index] : slowest_indexes) selected.push_back(index);
+  std::ranges::sort(selected);
+  return selected;
 }
 
 }  // namespace pipesort::coordinator

@@ -31,7 +31,7 @@ class PacingDetector {
   void add_members(std::span<const PacedMember> members, double seconds, double planned_seconds);
 
   // For a merge round. Returns nothing unless the gain justifies a change of rounds that costs `change_seconds`, and
-  // otherwise every member that has delayed its group. The indexes ascend.
+  // otherwise the member of each group that has delayed it the most. The indexes ascend.
   std::vector<std::uint32_t> find_pacing_members(double change_seconds) const;
 
   // For a distribution round. Returns at most one member of each group: the one that has been saturated the longest,
@@ -44,6 +44,8 @@ class PacingDetector {
     double output_record_count = 0;
     double planned_record_count = 0;
     double disk_busy_sum = 0;
+    // Of a merge round: the members without a range.
+    double idle_count = 0;
     // Of the output, for each member.
     RateMeter rate;
   };
@@ -59,6 +61,9 @@ class PacingDetector {
 
   void update_groups(std::span<const PacedMember> members, double elapsed_seconds);
   double get_reference_rate(double planned_seconds) const;
+  // Returns the ascending indexes of those `indexes` that have the largest `seconds` of their groups.
+  std::vector<std::uint32_t> select_slowest_members(std::span<const std::uint32_t> indexes,
+                                                    double Member::*seconds) const;
 
   std::map<std::uint32_t, Group> groups_;
   // By member index.
