@@ -104,3 +104,30 @@ What stands between this night and the target, by its cost. Only the second item
 6. **The destroyed machine** stopped the merge for about 40 s, including its detection. Seven finished ranges were merged again, and 77 GB encoded again.
 
 The list of a job's events is limited, so `status` showed none of the later ones. The coordinator's log had them.
+
+## Why the senders starved
+
+The status files of that night had the answer. Every starved sender also served columns for the rebuilding of lost input, and the two flows added up:
+
+| Worker, round 1 | Scan, MB/s | Pages for one rack | Columns | Sum |
+| --- | --- | --- | --- | --- |
+| 0 | 4.37 | 0.55 | 0.86 | 1.41 |
+| 62 | 4.48 | 0.57 | 0.86 | 1.43 |
+| 135 | 4.52 | 0.57 | 0.86 | 1.43 |
+| 115 | 4.68 | 0.59 | 0.85 | 1.44 |
+
+A machine's equal share of the path between two racks is 1.49 MB/s. Consecutive shares of lost input have the same sources, and went to consecutive members,
+which are in one rack. So a source sent all its columns through one path. Its pages for that rack then filled its pool, and the other seven paths got an eighth
+each of what that one let through. The grants could not help, and the holders' disks had nothing to do with it. The shared reads were those columns, not further reads.
+
+The members that rebuild now alternate between the racks.
+
+## The third question
+
+Two nights that the targets name have never run, and one machine cannot hold their proportions.
+
+1. Does a worker that restarts every minute still let 40 TB finish in 800 s? Each restart costs two changes of rounds among 400 members.
+2. Does 100 TB of compressed transactions take 12 minutes, although a machine is destroyed?
+3. Do senders still starve? Both nights rebuild the input behind the slow link.
+
+They share one cluster, because its start costs as much as a night.

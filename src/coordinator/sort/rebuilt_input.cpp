@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "coordinator/protection/parity_tasks.h"
 #include "coordinator/protection/rebuild_reads.h"
 #include "storage/parity/ring_assignment.h"
+#include "util/interleave.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -20,10 +22,19 @@ std::uint64_t get_granularity(const SortParameters& parameters, const SortFile& 
 }
 
 // Returns an empty share for each disk of each member that is not slow. A member without a disk gets one too.
+//
+// Consecutive shares have the same sources, so the racks alternate. A source that sent all its columns to one rack
+// would fill that path, and its pages for that rack would then delay those for all others.
 std::vector<pb::RebuiltShare> list_rebuilders(const WorkerMap& workers, const pb::RoundPlan& plan) {
+  const auto get_worker = [&](std::uint32_t index) -> const WorkerInfo& {
+    return workers.at(plan.members(static_cast<int>(index)).worker());
+  };
+  IndexesByName members_by_rack;
+  for (std::uint32_t index = 0; std::cmp_less(index, plan.members_size()); ++index)
+    members_by_rack[get_worker(index).rack].push_back(index);
   std::vector<pb::RebuiltShare> rebuilders;
-  for (int index = 0; index < plan.members_size(); ++index) {
-    std::vector<std::uint32_t> disk_indexes = workers.at(plan.members(index).worker()).list_writable_disks({});
+  for (const std::uint32_t index : interleave_groups(members_by_rack)) {
+    std::vector<std::uint32_t> disk_indexes = get_worker(index).list_writable_disks({});
     if (disk_indexes.empty()) disk_indexes.push_back(0);
     for (const std::uint32_t disk_index : disk_indexes) {
       pb::RebuiltShare& rebuilder = rebuilders.emplace_back();
@@ -32,7 +43,7 @@ std::vector<pb::RebuiltShare> list_rebuilders(const WorkerMap& workers, const pb
     }
   }
   const auto is_slow_member = [&](const pb::RebuiltShare& share) {
-    return workers.at(plan.members(static_cast<int>(share.member_index())).worker()).slowness.has_value();
+    return get_worker(share.member_index()).slowness.has_value();
   };
   if (!std::ranges::all_of(rebuilders, is_slow_member)) std::erase_if(rebuilders, is_slow_member);
   return rebuilders;

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <numeric>
-#include <tuple>
 
 #include "coordinator/health/racks.h"
 #include "plan/parity_settings.h"
+#include "util/interleave.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -18,8 +18,6 @@ constexpr std::uint64_t kPreferredFileBytes = 30'000'000;
 constexpr std::uint64_t kMinFileBytes = 1'000'000;
 constexpr int kMaxBalancingPassCount = 16;
 
-using NodeGroups = std::map<std::string, std::vector<std::uint32_t>>;
-
 bool contains(std::span<const std::string> domains, const std::string& domain) {
   return std::ranges::find(domains, domain) != domains.end();
 }
@@ -27,8 +25,8 @@ bool contains(std::span<const std::string> domains, const std::string& domain) {
 }  // namespace
 
 ReplicaPlacement::ReplicaPlacement(std::vector<PlacementNode> nodes) : nodes_(std::move(nodes)) {
-  NodeGroups nodes_by_domain;
-  NodeGroups nodes_by_rack;
+  IndexesByName nodes_by_domain;
+  IndexesByName nodes_by_rack;
   std::vector<std::string_view> node_racks;
   for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
     if (nodes_[index].disk_indexes.empty()) continue;
@@ -39,16 +37,7 @@ ReplicaPlacement::ReplicaPlacement(std::vector<PlacementNode> nodes) : nodes_(st
   domain_count_ = nodes_by_domain.size();
   crosses_racks_ = can_replicas_cross_racks(node_racks);
 
-  // Sorted by position on the ring, in (0, 1), and then by the domain's first node.
-  std::vector<std::tuple<double, std::uint32_t, std::uint32_t>> entries;
-  for (const auto& [name, members] : crosses_racks_ ? nodes_by_rack : nodes_by_domain) {
-    for (std::size_t rank = 0; rank < members.size(); ++rank) {
-      const double position = (static_cast<double>(rank) + 0.5) / static_cast<double>(members.size());
-      entries.emplace_back(position, members.front(), members[rank]);
-    }
-  }
-  std::ranges::sort(entries);
-  for (const auto& [position, first_member, node_index] : entries) {
+  for (const std::uint32_t node_index : interleave_groups(crosses_racks_ ? nodes_by_rack : nodes_by_domain)) {
     ring_index_by_name_[nodes_[node_index].name] = ring_.size();
     ring_.push_back(node_index);
   }
