@@ -96,7 +96,7 @@ The final checker was also run against a build from before the fixes: `check_ref
 
 ## Independent review of changed tests
 
-A reviewer who wrote none of these changes read the code and the history of `tests/` from a0d7c75 to 1cbcea7. No test was
+A model that wrote none of these changes read the code and the history of `tests/` from a0d7c75 to 1cbcea7. No test was
 run.
 
 - **`corrupt_runs` (317ecd1): the test was wrong, but the replacement covers less.** Replicas are anonymous files until

@@ -93,7 +93,7 @@ and 11.32 core-seconds per GB. A sample is about a millisecond.
 | Read, partition, sort and merge, without the sort threads' page faults | 7,778 | 7,907 | 33,600 | 32,400 |
 | Those page faults | 3,427 | 4,625 | | |
 
-- **The work per byte has not grown. The number of wake-ups per second has**, and each costs about 0.1 ms on this machine.
+- **The work per byte has not grown. The number of wake-ups per second has**, and each costs about 0.1 ms on the test machine.
   A busy disk completes a piece every 50 ms at any rate, and the monitors run 4 to 10 times per second.
 - The page faults zero the same number of huge pages in both versions. Their time probably depends on the host.
 - Reading the emulation file for each piece took about 650 of the disk threads' 2,500 further samples. The later pieces of a

@@ -1,6 +1,6 @@
 # Contradictions and exceptions in the manual of 0.4.1
 
-An independent reader, which is a model, listed the promises of the brief and the manual. It found 11 contradictions, and 11
+An independent reader, which is a model, listed the promises of the requirements and the manual. It found 11 contradictions, and 11
 stated exceptions that allow a loss, a wrong result or a leak under default settings.
 
 ## Contradictions

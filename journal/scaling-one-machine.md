@@ -82,7 +82,7 @@ The cluster started in 6.0 s. Both outputs tolerate two losses, were verified, a
 | Manifest as JSON, kB | 706 | 1,084 | |
 | Largest partition / mean | 1.000 | 1.012 | |
 
-The sort took nearly three times as long as on 0.2.0. That run had no parity and another machine, and this machine's CPUs waited
+The sort took nearly three times as long as on 0.2.0. That run had no parity and another machine, and this run's CPUs waited
 169 s for their host during 809 s of CPU time. 2 MB per worker does not fill its 256 MiB.
 
 ### The causes, separated

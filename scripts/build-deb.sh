@@ -22,8 +22,7 @@ install -D -m 644 /usr/share/doc/etcd-server/copyright "$root/usr/share/doc/pipe
 install -D -m 644 -t "$root/lib/systemd/system" "$packaging"/systemd/*
 install -D -m 644 "$packaging/pipesort.bash" "$root/usr/share/bash-completion/completions/pipesort"
 install -D -m 644 -t "$root/usr/share/pipesort" "$packaging"/config/* "$packaging/alerts.yml"
-install -D -m 644 -t "$root/usr/share/doc/pipesort" "$repository"/{README.md,CHANGELOG.md}
-cp -r --no-preserve=mode "$repository/docs" "$root/usr/share/doc/pipesort"
+"$repository/scripts/install-manual.sh" "$root/usr/share/doc/pipesort"
 install -d "$root/etc/pipesort"
 install -D -t "$root/DEBIAN" "$packaging"/debian/{postinst,prerm,postrm}
 install -m 644 -t "$staging_directory/debian" "$packaging/debian/control"

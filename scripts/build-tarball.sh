@@ -47,7 +47,7 @@ patchelf --force-rpath --set-rpath "\$ORIGIN/../lib" "$root/bin/pipesort"
 # The archive lacks some symbol versions of older compilers. This fails if a library needs one.
 LD_BIND_NOW=1 "$root/bin/pipesort" --version >/dev/null
 
-cp -r "$repository"/{README.md,CHANGELOG.md,docs} "$root"
+"$repository/scripts/install-manual.sh" "$root"
 cp -r "$repository"/packaging/{config,systemd,alerts.yml,pipesort.bash} "$root/share"
 sed --in-place --regexp-extended 's#/usr/(bin|lib/pipesort)/#/opt/pipesort/bin/#; s#/usr/share/doc/#/opt/#' \
   "$root"/share/systemd/*

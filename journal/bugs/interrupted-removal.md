@@ -2,7 +2,7 @@
 
 ## Found by
 
-A run of the testers' export load under faults, after the other fixes.
+A run of the independent check's export load under faults, after the other fixes.
 
 ## How it showed
 
