@@ -7,7 +7,7 @@ declare -A packages_by_group=(
     libasio-dev libisal-dev zlib1g-dev libhwy-dev libcpp-httplib-dev libtomlplusplus-dev libcli11-dev
     nlohmann-json3-dev prometheus-cpp-dev libgtest-dev libgmock-dev libbenchmark-dev libfuse3-dev fuse3
     tao-pegtl-dev libzstd-dev libcurl4-openssl-dev libpugixml-dev etcd-server"
-  [bench]="fio iproute2 xfsprogs"
+  [bench]="fio iproute2 python3-numpy xfsprogs"
   [test]="python3 liblz4-1 python3-pytest python3-pytest-xdist python3-numpy python3-yaml python3-jsonschema python3-crc32c
     python3-selenium chromium chromium-driver bindfs etcd-client prometheus
     openssl zstd xfsprogs e2fsprogs nftables iproute2 libfaketime"
