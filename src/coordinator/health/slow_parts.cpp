@@ -77,9 +77,7 @@ class PartJudge {
       : typical_(find_typical_parts(workers)),
         min_link_queue_length_(
             std::clamp((static_cast<double>(workers.size()) - 1) / 2, kMinLinkQueueLength, kSufficientLinkQueueLength)),
-        // Behind a saturated uplink, idle disks do not mean that the workers wait for one of them.
-        utilization_(std::max(find_median_of(workers, get_utilization),
-                              std::min(1.0, typical_[WorkerLoad::kSend].bytes_per_second / uplink_limit))),
+        utilization_(find_typical_utilization(workers, uplink_limit)),
         link_capacity_(std::min(find_median_of(workers, get_link_capacity), uplink_limit)),
         used_core_count_(find_median_of(workers, [](const auto& worker) { return worker.load.get_used_core_count(); })),
         disk_rate_(find_median_of(workers, [](const WorkerInfo& worker) {
@@ -157,18 +155,26 @@ void remove_waiting_links(Workers workers, std::map<std::string, pb::Slowness>& 
 
 }  // namespace
 
-double find_uplink_limit(Workers workers) {
+// Behind a saturated uplink, idle disks do not mean that the workers wait for one of them.
+double find_typical_utilization(Workers workers, double uplink_limit) {
+  const double send_rate = find_median_of(
+      workers, [](const WorkerInfo& worker) { return worker.load.get_means(WorkerLoad::kSend).bytes_per_second; });
+  return std::max(find_median_of(workers, get_utilization), std::min(1.0, send_rate / uplink_limit));
+}
+
+double find_uplink_limit(Workers workers, double crossing_fraction) {
+  if (crossing_fraction == 0) return kUnlimited;
   double limit = kUnlimited;
   for (const auto& [rack, rate] : find_uplink_rates(workers)) {
     const auto rack_size = static_cast<double>(std::ranges::count(workers, rack, &WorkerInfo::rack));
     const double sender_count = rack_size * (1 - rack_size / static_cast<double>(workers.size()));
     if (rate > 0 && sender_count > 0) limit = std::min(limit, rate / sender_count);
   }
-  return limit;
+  return limit / crossing_fraction;
 }
 
 SlowParts find_slow_parts(Workers workers, double crossing_fraction) {
-  const PartJudge judge(workers, crossing_fraction > 0 ? find_uplink_limit(workers) / crossing_fraction : kUnlimited);
+  const PartJudge judge(workers, find_uplink_limit(workers, crossing_fraction));
   std::map<std::string, std::vector<const WorkerInfo*>> racks;
   for (const WorkerInfo* worker : workers) racks[worker->rack].push_back(worker);
   SlowParts slow_parts;

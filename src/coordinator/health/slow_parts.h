@@ -26,8 +26,13 @@ struct SlowParts {
 // `crossing_fraction` of the traffic goes to all racks alike, and the rest stays inside each.
 SlowParts find_slow_parts(std::span<const WorkerInfo* const> workers, double crossing_fraction = 1);
 
-// Returns the rate at which the slowest measured uplink lets each worker send to all others. Infinite without racks.
-double find_uplink_limit(std::span<const WorkerInfo* const> workers);
+// Returns the rate at which the slowest measured uplink lets each worker send, if `crossing_fraction` of that goes to
+// all racks alike. Infinite without racks.
+double find_uplink_limit(std::span<const WorkerInfo* const> workers, double crossing_fraction = 1);
+
+// Returns the load of the typical worker's busiest part or uplink, in [0, 1]. The uplinks are full when each of
+// `workers` sends `uplink_limit` bytes per second.
+double find_typical_utilization(std::span<const WorkerInfo* const> workers, double uplink_limit);
 
 // Returns the part's rate as a fraction of the needed one.
 inline double get_pace(const pb::Slowness& slowness) {

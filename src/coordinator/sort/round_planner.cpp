@@ -1,6 +1,7 @@
 #include "coordinator/sort/round_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <set>
 
@@ -9,6 +10,7 @@
 #include "coordinator/health/slow_parts.h"
 #include "coordinator/sort/rebuilt_input.h"
 #include "coordinator/sort/small_sort.h"
+#include "coordinator/tasks/worker_selection.h"
 #include "util/median.h"
 #include "util/natural_order.h"
 
@@ -25,11 +27,18 @@ constexpr double kSlowSenderUtilization = 0.8;
 // Of a member's processor time in a distribution round, the part for scanning and sending.
 constexpr double kScanCpuFraction = 0.6;
 
+// Rebuilding all input of one worker takes at most this part of a scan in a large cluster.
+constexpr double kMaxCheapRebuildFraction = 0.05;
+
 // Returns what a worker can send while each of the others sends `typical_bytes` in `seconds`.
 double estimate_sendable_bytes(const pb::Slowness& slowness, double typical_bytes, double seconds) {
   return kSlowSenderUtilization * (slowness.part() == pb::Slowness::link
                                        ? slowness.bytes_per_second() * seconds
                                        : typical_bytes * get_pace(slowness) / kScanCpuFraction);
+}
+
+bool has_slow_disk(const DiskIdSet& slow_disks, const std::string& name) {
+  return std::ranges::count(slow_disks, name, &DiskId::first) > 0;
 }
 
 class MemberChooser {
@@ -53,12 +62,22 @@ class MemberChooser {
 
   // Lets slow workers keep some of the files that parity would replace. Call it before the other functions.
   void choose_slow_senders(double scan_seconds) {
-    const double typical_bytes =
-        parameters_.shape.get_input_bytes() / static_cast<double>(list_writable_workers(workers_).size());
+    const auto worker_count = static_cast<double>(list_writable_workers(workers_).size());
+    const double typical_bytes = parameters_.shape.get_input_bytes() / worker_count;
+    // A starved processor usually recovers, and a large cluster quickly rebuilds what is left when the round ends.
+    const bool is_rebuild_cheap = parameters_.shape.input_column_count <= kMaxCheapRebuildFraction * worker_count;
+    const DiskIdSet slow_disks = select_slow_disks(workers_);
     std::map<std::string_view, double> free_bytes;
     for (const auto& [name, worker] : workers_) {
-      if (worker.slowness && membership_.is_connected(name) && !is_faulty_holder(worker))
-        free_bytes[name] = estimate_sendable_bytes(*worker.slowness, typical_bytes, scan_seconds);
+      if (!membership_.is_connected(name) || is_faulty_holder(worker)) continue;
+      if (worker.slowness) {
+        free_bytes[name] = worker.slowness->part() == pb::Slowness::cpu && is_rebuild_cheap
+                               ? HUGE_VAL
+                               : estimate_sendable_bytes(*worker.slowness, typical_bytes, scan_seconds);
+      } else if (get_faults(name).was_slow() && !has_slow_disk(slow_disks, name)) {
+        // It has recovered.
+        free_bytes[name] = HUGE_VAL;
+      }
     }
     const auto get_bytes = [&](const pb::DataFile& file) {
       return static_cast<double>(file.record_count() * parameters_.shape.get_input_record_size());

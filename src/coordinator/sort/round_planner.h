@@ -17,7 +17,8 @@ using WorkerFaultMap = google::protobuf::Map<std::string, pb::WorkerFaults>;
 // A worker is left out, unless it holds the only usable replica of some file, if it is draining, has no control
 // connection, is slow, was evicted earlier in the job, or keeps crashing. One whose tasks keep failing scans its files
 // but gets no range. One with a slow link or processor scans as many of the files that parity would otherwise replace
-// as it can send in `slow_scan_seconds`, the time that the others need for the whole input.
+// as it can send in `slow_scan_seconds`, the time that the others need for the whole input. It scans all
+// of them if it has recovered, or if a large cluster blames its processor.
 pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults,
                          double slow_scan_seconds = 0);
 

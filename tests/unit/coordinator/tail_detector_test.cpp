@@ -13,10 +13,11 @@ constexpr double kTypicalRate = 1000;
 class TailDetectorTest : public testing::Test {
  protected:
   // The member needs `own_seconds` more at `pace` times the typical rate.
-  void add_member(double pace, double own_seconds, double takeover_seconds) {
+  void add_member(double pace, double own_seconds, double takeover_seconds, bool is_takeover_shared = false) {
     members_.push_back({.member_index = static_cast<std::uint32_t>(members_.size()),
                         .remaining_record_count = own_seconds * pace * kTypicalRate,
-                        .takeover_seconds = takeover_seconds});
+                        .takeover_seconds = takeover_seconds,
+                        .is_takeover_shared = is_takeover_shared});
     paces_.push_back(pace);
   }
 
@@ -58,6 +59,24 @@ TEST_F(TailDetectorTest, MemberThatTheOthersCannotOvertakeGoesOn) {
   add_member(/*pace=*/1, /*own_seconds=*/100, /*takeover_seconds=*/200);
   add_member(/*pace=*/0.5, /*own_seconds=*/100, /*takeover_seconds=*/1);
   EXPECT_THAT(run_ticks(100), IsEmpty());
+}
+
+TEST_F(TailDetectorTest, SharedTakeoversAddUp) {
+  for (int count = 0; count < 3; ++count)
+    add_member(/*pace=*/1, /*own_seconds=*/100, /*takeover_seconds=*/40, /*is_takeover_shared=*/true);
+  EXPECT_THAT(run_ticks(10), IsEmpty());
+}
+
+TEST_F(TailDetectorTest, OnlyTheLatestOfManySendersAreRelieved) {
+  for (const double own_seconds : {60, 300, 90, 400, 100, 200, 250})
+    add_member(/*pace=*/1, own_seconds, /*takeover_seconds=*/5, /*is_takeover_shared=*/true);
+  EXPECT_THAT(run_ticks(4), ElementsAre(3, 1, 6, 5));
+}
+
+TEST_F(TailDetectorTest, MoreLateSendersThanParityReplacesAreAwaited) {
+  for (std::size_t count = 0; count <= kMaxSharedTakeoverCount; ++count)
+    add_member(/*pace=*/1, /*own_seconds=*/100, /*takeover_seconds=*/1, /*is_takeover_shared=*/true);
+  EXPECT_THAT(run_ticks(50), IsEmpty());
 }
 
 TEST_F(TailDetectorTest, StoppedMemberWithLittleLeftIsAwaitedForAsLongAsAnotherRoundCosts) {

@@ -6,8 +6,9 @@
 namespace pipesort::coordinator {
 namespace {
 
-// Parity replaces no more senders than this.
-constexpr std::size_t kMaxLateSenderCount = 2;
+// A distribution is in its tail once so few members still send, or this part of them, that the uplinks are idle.
+constexpr std::size_t kMinTailSenderCount = 2;
+constexpr std::size_t kTailSenderDivisor = 16;
 // A slice is scanned again as a whole, although the late sender may have only a part of it left.
 constexpr double kRescanFactor = 2;
 // The backlog lacks the chunks that a sender has begun to read, which are about this much work.
@@ -30,7 +31,8 @@ RoundTail describe_distribution_tail(const plan::SortShape& shape, const RoundMe
       remaining_count += backlog.first_read_bytes() / shape.get_input_record_size();
     tail.members.push_back({index, scanned_count, static_cast<double>(remaining_count)});
   }
-  if (tail.typical_rate == 0 || tail.members.size() > kMaxLateSenderCount || 2 * finished_count <= members.get_count())
+  const std::size_t max_sender_count = std::max(kMinTailSenderCount, members.get_count() / kTailSenderDivisor);
+  if (tail.typical_rate == 0 || tail.members.size() > max_sender_count || 2 * finished_count <= members.get_count())
     return {};
   tail.typical_rate /= finished_count;
   // All members share a rebuild, whereas a replica has one reader.
@@ -39,6 +41,7 @@ RoundTail describe_distribution_tail(const plan::SortShape& shape, const RoundMe
   for (TailMember& member : tail.members) {
     member.remaining_record_count += kBufferedSeconds * tail.typical_rate;
     member.takeover_seconds = time_factor * member.remaining_record_count / tail.typical_rate;
+    member.is_takeover_shared = shape.input_column_count > 0;
   }
   return tail;
 }

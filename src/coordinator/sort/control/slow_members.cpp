@@ -7,6 +7,7 @@
 #include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/forecast/round_forecast.h"
 #include "coordinator/sort/sort_progress.h"
+#include "plan/group_model.h"
 #include "plan/slow_member_choice.h"
 #include "plan/time_model.h"
 
@@ -22,6 +23,13 @@ constexpr double kCheckIntervalSeconds = 0.5;
 constexpr double kDirectEvidenceFraction = 0.05;
 // With merge groups it costs no scan.
 constexpr double kGroupedEvidenceFraction = 0.025;
+
+// Members whose busiest part has this load wait for no other member.
+constexpr double kUndelayedUtilization = 0.9;
+// The part of the input that a distribution round has scanned of slices that are still incomplete.
+// A rebuild has its sources scanned out of order.
+constexpr double kOpenSliceFraction = 0.02;
+constexpr double kOpenSliceFractionWithRebuild = 0.07;
 // Below this, a link is cut off rather than congested.
 constexpr double kMinCongestedPace = 0.02;
 // The last removal waits for two heartbeat intervals, and for at least this long.
@@ -59,11 +67,13 @@ std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remo
   const double min_slow_seconds =
       std::max(kRateWindowSeconds, evidence_fraction * (1 + get_scanned_fraction()) * predict_scan_seconds());
   const std::uint32_t max_round_count = is_direct ? kMaxSlowDirectRoundCount : kMaxSlowGroupedRoundCount;
+  const double min_delay_seconds = get_min_delay_seconds();
   std::map<std::uint32_t, pb::Slowness> chosen;
   bool has_pending_suspect = false;
   for (auto& [index, suspect] : suspects_) {
     // While the last removal is delayed, a member need not report again in the very check that ends the delay.
     suspect.is_proven = suspect.is_blamed && suspect.slow_seconds >= min_slow_seconds &&
+                        (suspect.slowness.part() != pb::Slowness::cpu || suspect.delay_seconds >= min_delay_seconds) &&
                         (suspect.is_slow_now || (suspect.is_proven && delay_start_seconds_)) &&
                         check_uplink_excluded(context_.get_workers().at(members_.get_name(index)), suspect);
     has_pending_suspect |= suspect.is_blamed && !suspect.is_proven;
@@ -159,6 +169,8 @@ void SlowMemberDetector::update_suspects(double elapsed_seconds) {
         suspect.slowness.set_bytes_per_second(own_part->second.bytes_per_second());
       }
       suspect.slow_seconds += elapsed_seconds * get_evidence_weight(suspect.slowness);
+      if (suspect.slowness.part() == pb::Slowness::cpu)
+        suspect.delay_seconds += elapsed_seconds * measure_delay_fraction(indexes[position], indexes, workers);
     } else if (uplink != parts.uplinks.end()) {
       // This never adds up to enough evidence against the member itself.
       suspect = {.slowness = uplink->second, .slow_seconds = kRateWindowSeconds / 2};
@@ -169,15 +181,46 @@ void SlowMemberDetector::update_suspects(double elapsed_seconds) {
   std::erase_if(suspects_, [](const auto& entry) { return entry.second.slow_seconds <= 0; });
 }
 
-double SlowMemberDetector::get_scanned_fraction() const {
+double SlowMemberDetector::measure_delay_fraction(std::uint32_t index, std::span<const std::uint32_t> indexes,
+                                                  std::span<const WorkerInfo* const> workers) const {
+  const pb::RoundPlan& round = progress_.round();
+  const auto get_group_index = [&](std::uint32_t member_index) {
+    return round.kind() == pb::merge_round ? round.members(static_cast<int>(member_index)).group_index() : 0;
+  };
+  std::vector<const WorkerInfo*> waiting_workers;
+  for (std::size_t position = 0; position < workers.size(); ++position) {
+    if (indexes[position] != index && get_group_index(indexes[position]) == get_group_index(index))
+      waiting_workers.push_back(workers[position]);
+  }
+  const double uplink_limit = find_uplink_limit(workers, get_crossing_fraction(parameters_.shape, round));
+  return std::max(0.0, 1 - find_typical_utilization(waiting_workers, uplink_limit) / kUndelayedUtilization);
+}
+
+// A processor is often starved only for a while, and merge groups often absorb that. So it must have delayed the round
+// by as much as ending the round costs. See journal/slow-senders.md.
+double SlowMemberDetector::get_min_delay_seconds() const {
+  const pb::RoundPlan& round = progress_.round();
+  if (round.kind() == pb::direct_round) return 0;
+  const double change_seconds = plan::predict_round_change_seconds(members_.get_count());
+  // A distribution round for its pieces comes in between.
+  if (round.kind() == pb::merge_round) return 3 * change_seconds;
+  const double open_fraction = round.rebuilt_shares().empty() ? kOpenSliceFraction : kOpenSliceFractionWithRebuild;
+  return change_seconds + std::min(open_fraction, get_round_scanned_fraction()) * predict_scan_seconds();
+}
+
+double SlowMemberDetector::get_round_scanned_fraction() const {
   double record_count = 0;
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
     record_count += static_cast<double>(members_.get_progress(index).scanned_record_count());
   }
+  return record_count / static_cast<double>(parameters_.shape.get_input_record_count());
+}
+
+double SlowMemberDetector::get_scanned_fraction() const {
   // Merge groups have the rest in their buckets.
   const double held_fraction =
       progress_.round().kind() == pb::direct_round ? 0 : 1 - progress_.round().scanned_fraction();
-  return std::min(1.0, held_fraction + record_count / static_cast<double>(parameters_.shape.get_input_record_count()));
+  return std::min(1.0, held_fraction + get_round_scanned_fraction());
 }
 
 double SlowMemberDetector::find_min_uplink_rate() const {

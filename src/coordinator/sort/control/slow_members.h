@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "coordinator/core/resumable_job_context.h"
 #include "coordinator/sort/control/link_probe.h"
@@ -43,6 +44,8 @@ class SlowMemberDetector {
     double report_seconds = 0;
     // Grows with the time in which the part is slow, and shrinks with the time in which it is not.
     double slow_seconds = 0;
+    // The time that the members which depend on its processor have spent idle while that was blamed.
+    double delay_seconds = 0;
     std::unique_ptr<LinkProbe> probe;
   };
 
@@ -51,6 +54,14 @@ class SlowMemberDetector {
   // Returns whether an uplink cannot be the cause of the suspect's slowness. It clears a suspect whose link is healthy.
   bool check_uplink_excluded(const WorkerInfo& worker, Suspect& suspect);
   void update_suspects(double elapsed_seconds);
+  // Returns the part of their time that the members which wait for member `index` are idle. `indexes` and `workers` are
+  // those of the active members.
+  double measure_delay_fraction(std::uint32_t index, std::span<const std::uint32_t> indexes,
+                                std::span<const WorkerInfo* const> workers) const;
+  // Returns the Suspect::delay_seconds from which on a slow processor counts as proven.
+  double get_min_delay_seconds() const;
+  // Returns the part of the input that this round has scanned.
+  double get_round_scanned_fraction() const;
   double get_scanned_fraction() const;
   // Returns zero if no uplink is measured.
   double find_min_uplink_rate() const;

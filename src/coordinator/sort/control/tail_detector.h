@@ -14,7 +14,12 @@ struct TailMember {
   double remaining_record_count = 0;
   // What the other members would need for its remaining records in another round.
   double takeover_seconds = 0;
+  // They need the same disks and links for the records of all such members, so those times add up.
+  bool is_takeover_shared = false;
 };
+
+// Parity can replace any two senders, and in a large cluster most sets of this size.
+inline constexpr std::size_t kMaxSharedTakeoverCount = 4;
 
 // Decides from progress alone, whatever has caused the lag, whether another round ends sooner than the last members of
 // this one. It does no I/O. Not thread-safe.
@@ -24,7 +29,8 @@ class TailDetector {
   explicit TailDetector(double change_seconds);
 
   // Call it on each tick, at the time `seconds`, with no `members` unless the round is in its tail. `typical_rate` is
-  // the records per second of the members that have finished. Returns the indexes of the members to relieve.
+  // the records per second of the members that have finished. Returns the indexes of the members to relieve, of which
+  // at most kMaxSharedTakeoverCount share their takeover.
   std::vector<std::uint32_t> find_late_members(std::span<const TailMember> members, double typical_rate,
                                                double seconds);
 

@@ -16,12 +16,12 @@ class ModelLoad {
   const pb::NodeLoad& measure_load(double seconds, double bytes_per_second) {
     const double elapsed_seconds = bytes_per_second > 0 ? seconds - load_.seconds() : 0;
     load_.set_seconds(seconds);
-    load_.set_cpu_seconds(load_.cpu_seconds() + kHealthyBusyFraction * elapsed_seconds);
+    load_.set_cpu_seconds(load_.cpu_seconds() + healthy_busy_fraction * elapsed_seconds);
     for (pb::PartLoad* part : {load_.mutable_cpu(), load_.mutable_send(), load_.mutable_receive()}) {
       // A slow processor makes transfers late too.
       const bool is_late = slow_part == pb::Slowness::cpu || (slow_part && part != load_.mutable_cpu());
       const double byte_count = bytes_per_second * elapsed_seconds / (slow_part ? slowdown_factor : 1);
-      const double busy_fraction = is_late ? 1 : kHealthyBusyFraction / (slow_part ? slowdown_factor : 1);
+      const double busy_fraction = is_late ? 1 : healthy_busy_fraction / (slow_part ? slowdown_factor : 1);
       part->set_bytes(part->bytes() + static_cast<std::uint64_t>(byte_count));
       part->set_busy_seconds(part->busy_seconds() + busy_fraction * elapsed_seconds);
       part->set_queue_seconds(part->queue_seconds() + (is_late ? kLateQueueLength : busy_fraction) * elapsed_seconds);
@@ -38,13 +38,13 @@ class ModelLoad {
 
   std::optional<pb::Slowness::Part> slow_part;
   int slowdown_factor = 30;
+  double healthy_busy_fraction = 0.5;
   // The link only seems slow, so it passes a probe.
   bool is_delayed_by_uplink = false;
   // The calibrated rate, or zero.
   double uplink_bytes_per_second = 0;
 
  private:
-  static constexpr double kHealthyBusyFraction = 0.5;
   static constexpr double kLateQueueLength = 8;
 
   pb::NodeLoad load_;

@@ -1,0 +1,45 @@
+# Who leaves a distribution, and whose input is rebuilt
+
+## The problem
+
+The distribution of the [second night of 100 TB](grouped-nights-on-400-machines.md) took 970 s instead of 640. Two of its rounds
+were ended for machines whose one core was starved by their host. These figures are from that run's status, sampled every 25 s.
+
+| Decision | What it gained | What it cost |
+| --- | --- | --- |
+| worker-138 left at 171 s, with "18% of the speed that it needs" | Nothing: the uplinks had been 94% full, and the round was on its predicted pace | 24.5% of the input had been scanned and 17% was complete, which is 45 s. The incomplete pieces were read in the merge too. 4 GB were rebuilt, and its group merged with one member less |
+| worker-254 left at 729 s | Nothing: it had finished its scan | Another scan of its 2% of the slices, and one member less |
+| worker-138 was planned to send 24% of its input | | It sent that at 8 MB/s, where the median worker had 9.6, and then was idle for 390 s |
+| worker-126 had been marked in an earlier sort, and recovered 3 s after the submission | | Without a mark it had no rate to plan with, so it sent nothing: 6 GB were rebuilt from 87 GB of reads |
+| The tail began only when at most two members were sending | | From 857 to 917 s, about five senders worked alone |
+
+The decision assumed that a processor with a fifth of the needed speed slows the whole round to a fifth. But a sender has
+pages for only a few holders at a time, the others take over its share of the uplinks, and the episodes end.
+
+**A wrong guess:** the 184 GB of "shared reads" were no further traffic. They are the columns of the rebuild, which their owners
+scan while they serve them, so they save reads. But those files are scanned out of the order of the slices, which is why so many slices were incomplete.
+
+## Changes
+
+The gains are calculated from the table above. The simulation tests the logic.
+
+| Change | Gain by itself |
+| --- | --- |
+| A processor is marked only once the members that depend on it have been idle for as long as ending the round costs | About 90 s. A processor that stays slow costs at most twice as much as its removal at once |
+| An avoided worker that has recovered sends all of its input | 76 GB through the uplinks, or 19 s |
+| In a large cluster, so does one with a marked processor | 12 s if it keeps up. Otherwise its rest is rebuilt after the others have ended, for one more change of rounds |
+| The tail begins when a sixteenth of the members are sending, and up to four are relieved, with the sum of their rebuilds as the price | Up to 35 s |
+
+The delay applies to the mark and not only to the removal, because the next round avoids a marked worker, which loses its buckets.
+Links keep the old rule: a probe confirms them, and they rarely recover.
+
+## Options that were not built
+
+- **A removed worker keeps its pieces.** That saves a fiftieth of the scan so far, at most 13 s, but its group's merge would depend on the slow part.
+- **A marked processor sends everything in small clusters too.** There a rebuild beside the scan shares its reads, and one after the scan costs nearly another scan.
+- **Adding up the columns inside each rack** would halve a rebuild's bytes on the uplinks, but needs a further hop.
+
+## What is left
+
+- A holder whose starved processor makes all of its disks seem slow for 5 s can lose its buckets, as worker-355 did.
+- A late sender's input is rebuilt in the job's later distribution rounds too, which scan about 2% each.
