@@ -11,6 +11,7 @@ were ended for machines whose one core was starved by their host. These figures 
 | worker-254 left at 729 s | Nothing: it had finished its scan | Another scan of its 2% of the slices, and one member less |
 | worker-138 was planned to send 24% of its input | | It sent that at 8 MB/s, where the median worker had 9.6, and then was idle for 390 s |
 | worker-126 had been marked in an earlier sort, and recovered 3 s after the submission | | Without a mark it had no rate to plan with, so it sent nothing: 6 GB were rebuilt from 87 GB of reads |
+| worker-355 lost its buckets at 917 s, when its starved processor made its disks seem slow | | Half of the fourth round's scan |
 | The tail began only when at most two members were sending | | From 857 to 917 s, about five senders worked alone |
 
 The decision assumed that a processor with a fifth of the needed speed slows the whole round to a fifth. But a sender has
@@ -28,6 +29,8 @@ The gains are calculated from the table above. The simulation tests the logic.
 | A processor is marked only once the members that depend on it have been idle for as long as ending the round costs | About 90 s. A processor that stays slow costs at most twice as much as its removal at once |
 | An avoided worker that has recovered sends all of its input | 76 GB through the uplinks, or 19 s |
 | In a large cluster, so does one with a marked processor | 12 s if it keeps up. Otherwise its rest is rebuilt after the others have ended, for one more change of rounds |
+| Slower disks end a distribution round only at a price that includes its incomplete slices | A starved processor slows the emulated disks too, so that rule would have ended the round instead |
+| Disks that are slow together lose their buckets after 26 s instead of 5 | About 60 s for each such episode in a merge round |
 | The tail begins when a sixteenth of the members are sending, and up to four are relieved, with the sum of their rebuilds as the price | Up to 35 s |
 
 The delay applies to the mark and not only to the removal, because the next round avoids a marked worker, which loses its buckets.
@@ -41,5 +44,5 @@ Links keep the old rule: a probe confirms them, and they rarely recover.
 
 ## What is left
 
-- A holder whose starved processor makes all of its disks seem slow for 5 s can lose its buckets, as worker-355 did.
+
 - A late sender's input is rebuilt in the job's later distribution rounds too, which scan about 2% each.

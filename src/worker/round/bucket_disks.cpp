@@ -10,6 +10,10 @@ namespace {
 // The loss of a holder costs its group about as much as this many scans of the slices that it depends on.
 constexpr std::uint64_t kScansPerLostHolder = 3;
 
+// Disks that are slow together usually lack a processor, which passes. With this factor, the slowdown must last as long
+// as the replacement of the pieces takes.
+constexpr double kCommonSlowdownEvidenceFactor = 5;
+
 std::size_t count_group_members(const Round& round) {
   const std::uint32_t group_index = round.get_member(round.spec.member_index()).group_index();
   return std::ranges::count_if(round.spec.members(), [&](const pb::RoundMember& member) {
@@ -40,7 +44,7 @@ BucketDiskCheck::BucketDiskCheck(Round& round)
     : round_(round),
       detector_(
           kScansPerLostHolder * round.get_bytes_per_member() / std::max<std::size_t>(1, count_group_members(round)),
-          /*member_count=*/SIZE_MAX) {}
+          /*member_count=*/SIZE_MAX, kCommonSlowdownEvidenceFactor) {}
 
 // The member's merge has about as much left to write as it has left to send.
 std::exception_ptr BucketDiskCheck::check_disks(const UnsentBuckets& buckets) {

@@ -20,6 +20,13 @@ constexpr double kEvidenceFraction = 0.2;
 // worker lacks a processor. Its time counts with the square of the lost pace.
 constexpr double kMaxFullEvidencePace = 0.5;
 
+bool are_most_disks_slow(const SourcePolicy& policy, std::size_t disk_count, double peer_rate) {
+  std::size_t slow_count = 0;
+  for (std::size_t index = 0; index < disk_count; ++index)
+    slow_count += is_slow(policy.get_disk_rate(index), peer_rate) ? 1 : 0;
+  return slow_count > 1 && 2 * slow_count > disk_count;
+}
+
 }  // namespace
 
 std::optional<std::size_t> SlowRunDetector::find_slow_disk(double seconds, const SourcePolicy& policy,
@@ -44,7 +51,8 @@ std::optional<std::size_t> SlowRunDetector::find_slow_disk(double seconds, const
     const double pace = rate * merge_seconds / static_cast<double>(run_bytes[index]);
     const double weight = std::min(1.0, (1 - pace) / (1 - kMaxFullEvidencePace));
     evidence_seconds_ = earlier_evidence_seconds + weight * weight * elapsed_seconds;
-    const bool has_lasted = evidence_seconds_ > std::max(kRateWindowSeconds, kEvidenceFraction * scan_seconds);
+    const double factor = are_most_disks_slow(policy, run_bytes.size(), peer_rate) ? common_evidence_factor_ : 1;
+    const bool has_lasted = evidence_seconds_ > std::max(kRateWindowSeconds, factor * kEvidenceFraction * scan_seconds);
     return has_lasted ? std::optional(index) : std::nullopt;
   }
 

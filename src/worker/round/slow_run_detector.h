@@ -12,9 +12,10 @@ namespace pipesort::worker {
 class SlowRunDetector {
  public:
   // `input_bytes` is a member's share of the round's input, which another round would scan again. That round would
-  // divide the rest among `member_count` members.
-  SlowRunDetector(std::uint64_t input_bytes, std::size_t member_count)
-      : input_bytes_(input_bytes), member_count_(member_count) {}
+  // divide the rest among `member_count` members. If most of the member's disks are slow together, the slowdown must
+  // last `common_evidence_factor` times as long.
+  SlowRunDetector(std::uint64_t input_bytes, std::size_t member_count, double common_evidence_factor = 1)
+      : input_bytes_(input_bytes), member_count_(member_count), common_evidence_factor_(common_evidence_factor) {}
 
   // Call it periodically with the time of the merge. `run_bytes` are the unread ones of each disk. Returns such a disk
   // once its slowdown has lasted.
@@ -25,6 +26,7 @@ class SlowRunDetector {
  private:
   const std::uint64_t input_bytes_;
   const std::size_t member_count_;
+  const double common_evidence_factor_;
   double check_seconds_ = 0;
   // The weighted time since going on was last faster.
   double evidence_seconds_ = 0;

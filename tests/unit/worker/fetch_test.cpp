@@ -190,6 +190,23 @@ TEST_F(FetchTest, DiskThatBarelyDelaysTheMergeNeedsLongerEvidence) {
   EXPECT_TRUE(detector.find_slow_disk(20, policy, std::array{kBytes}, kBytes));
 }
 
+TEST_F(FetchTest, DisksThatAreSlowTogetherNeedLongerEvidence) {
+  // Another round takes 35 s, so the evidence is 7 s for one disk.
+  constexpr std::uint64_t kBytes = 1'000'000;
+  SourcePolicy policy(input_.emplace(spec_), /*disk_count=*/4, /*extent_bytes=*/0);
+  policy.set_advice(advice_);
+  const auto is_given_up = [&](double seconds, std::size_t slow_disk_count) {
+    std::vector<double> rates(4, kTypicalRate);
+    std::fill_n(rates.begin(), slow_disk_count, kTypicalRate / 10);
+    policy.advance_time(0, rates);
+    SlowRunDetector detector(kBytes, /*member_count=*/SIZE_MAX, /*common_evidence_factor=*/5);
+    return detector.find_slow_disk(seconds, policy, std::vector(4, kBytes), kBytes).has_value();
+  };
+  EXPECT_TRUE(is_given_up(8, /*slow_disk_count=*/2));
+  EXPECT_FALSE(is_given_up(34, /*slow_disk_count=*/3));
+  EXPECT_TRUE(is_given_up(36, /*slow_disk_count=*/3));
+}
+
 TEST_F(FetchTest, SmallClusterWaitsLongerForRunsBecauseFewerMembersShareTheRest) {
   // The slow disk needs 400 s. The other members need 200 s more, and then 140 s for the scan of another round.
   constexpr std::uint64_t kBytes = 1'000'000;

@@ -4,10 +4,11 @@
 #include <numeric>
 
 #include "coordinator/sort/control/read_advisor.h"
+#include "coordinator/sort/control/round_change.h"
 #include "coordinator/sort/forecast/round_forecast.h"
 #include "coordinator/sort/groups/merge_ranges.h"
 #include "coordinator/sort/sort_progress.h"
-#include "plan/group_model.h"
+
 #include "plan/groups/disk_shares.h"
 #include "util/slowness.h"
 
@@ -78,7 +79,8 @@ SlowdownDetector make_slowdown_detector(const plan::SortShape& shape, const pb::
                        get_output_bytes_per_record(shape, capacities.size())
                  : static_cast<double>(subtract_saturating(plan.holder_bytes(index), capacity.retained_bytes()));
   }
-  return {std::move(work), get_round_seconds(plan), plan::predict_round_change_seconds(plan.members_size())};
+  return {std::move(work), get_round_seconds(plan),
+          estimate_round_change_seconds(plan, plan.scanned_fraction(), plan.predicted_scan_seconds())};
 }
 
 std::vector<DiskWorkState> list_disk_work_states(const plan::SortShape& shape, const pb::SortProgress& progress,

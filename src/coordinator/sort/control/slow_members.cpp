@@ -5,9 +5,10 @@
 #include "coordinator/health/racks.h"
 #include "coordinator/health/slow_parts.h"
 #include "coordinator/sort/avoided_workers.h"
+#include "coordinator/sort/control/round_change.h"
 #include "coordinator/sort/forecast/round_forecast.h"
 #include "coordinator/sort/sort_progress.h"
-#include "plan/group_model.h"
+
 #include "plan/slow_member_choice.h"
 #include "plan/time_model.h"
 
@@ -26,10 +27,8 @@ constexpr double kGroupedEvidenceFraction = 0.025;
 
 // Members whose busiest part has this load wait for no other member.
 constexpr double kUndelayedUtilization = 0.9;
-// The part of the input that a distribution round has scanned of slices that are still incomplete.
-// A rebuild has its sources scanned out of order.
-constexpr double kOpenSliceFraction = 0.02;
-constexpr double kOpenSliceFractionWithRebuild = 0.07;
+// Removing a member from a merge round also takes a distribution round for its pieces.
+constexpr double kMergeRemovalChangeCount = 3;
 // Below this, a link is cut off rather than congested.
 constexpr double kMinCongestedPace = 0.02;
 // The last removal waits for two heartbeat intervals, and for at least this long.
@@ -201,11 +200,8 @@ double SlowMemberDetector::measure_delay_fraction(std::uint32_t index, std::span
 double SlowMemberDetector::get_min_delay_seconds() const {
   const pb::RoundPlan& round = progress_.round();
   if (round.kind() == pb::direct_round) return 0;
-  const double change_seconds = plan::predict_round_change_seconds(members_.get_count());
-  // A distribution round for its pieces comes in between.
-  if (round.kind() == pb::merge_round) return 3 * change_seconds;
-  const double open_fraction = round.rebuilt_shares().empty() ? kOpenSliceFraction : kOpenSliceFractionWithRebuild;
-  return change_seconds + std::min(open_fraction, get_round_scanned_fraction()) * predict_scan_seconds();
+  return (round.kind() == pb::merge_round ? kMergeRemovalChangeCount : 1) *
+         estimate_round_change_seconds(round, get_round_scanned_fraction(), predict_scan_seconds());
 }
 
 double SlowMemberDetector::get_round_scanned_fraction() const {
