@@ -90,6 +90,7 @@ called the accumulator.
 - [spread-disk-rates](spread-disk-rates.md): Range sizes and early spills on disks that differ by a quarter.
 - [runs-on-a-slow-disk](runs-on-a-slow-disk.md): Keeping the merged output when a disk with spilled runs slows down or fails.
 - [slow-links](slow-links.md): Finding the worker whose link or processor is slow.
+- [slow-senders](slow-senders.md): Who leaves a distribution round, and whose input is rebuilt.
 - [offload-by-progress](offload-by-progress.md): When a worker writes its output to the disks of others.
 - [stragglers](stragglers.md): The first mechanisms against slow disks, and ordered input. **Partly removed.** Fetching has replaced the stealing of chunks.
 
