@@ -35,7 +35,7 @@ Three rules replace the container and the link of [export generations](export-ge
 | `_INCOMPLETE` in the store, instead of the catalog's record | Nobody would clean up after a cancellation |
 | Keeping finished exports in the catalog | Lifecycle rules delete them without notice, so the records would only pile up |
 | For `--replace`, switching `_SUCCESS` while both exports exist | It never loses one, but a consumer that waits for `_SUCCESS` and reads `part-*` would get both |
-| For `--replace`, deleting the old export before the uploads are completed | Built first. A wrong part or a missing permission then lost both. Now only the old marker goes first, and an upload that holds its copy lets the cleanup restore it. The abort of that upload fences the rollback before the first old object is deleted. Only a failure between that and the new marker loses both |
+| For `--replace`, deleting the old export before the uploads are completed | Built first. A wrong part or a missing permission then lost both. Now only the old marker goes first, and an upload that holds its copy lets the cleanup restore it. The abort of that upload fences the rollback before the first old object is deleted. A failure between that and the new marker still lost both, until the catalog got the last word (below) |
 | Sending the parts' ETags to the coordinator | 100 TB would need 200 MB of them. It gets a fingerprint for each object, and the completing worker compares the store's list of parts with that |
 
 Uploaded parts do not depend on their worker, so a lost worker costs only its own share, unlike in a directory. A new leader does start
@@ -43,6 +43,21 @@ again, because the uploads are not in the catalog.
 
 The existing garbage collector sends each cleanup to all workers. 400 workers would each abort all uploads, so each takes a random batch
 and then lists again. That has not been measured at such a size.
+
+### The last step of a replacement
+
+Between the deletion of the first old object and the new `_SUCCESS`, a cleanup used to delete the new objects too. It has to go
+forward there, and so must know on which side of that point the job has ended.
+
+| Who decides | Result |
+| --- | --- |
+| The store: the cleanup completes the rollback, and goes forward if that has been aborted | No new state. But a completion can fail for other reasons, and a prefix without a marker has no rollback |
+| The catalog: the step stage uploads the part of the new marker, and the leader commits that before any deletion | Chosen. Cleanups are issued from the same record, so all of them agree. It costs a replacement one step and two commits |
+
+AWS documents a conflict (409) for an upload that spans a deletion of its object, and both uploads of `_SUCCESS` began before the
+deletion of the old one. They now begin after it. The earlier rollback remains for a crash in between. After a conflict, the job stages the
+marker again, so the catalog knows each upload that can be completed. A cleanup cannot, because the marker may list 100,000 objects and is
+not in the catalog. The data objects have unique names, so their completions lost the condition, and cannot conflict. All this is tested against the mock.
 
 ## Imports
 

@@ -114,6 +114,11 @@ std::uint64_t ExportRegistry::commit_attempt(const std::string& job_id, pb::Expo
   return last_attempt_;
 }
 
+void ExportRegistry::commit_progress(pb::ExportGeneration generation) {
+  stage_state(std::move(generation), pb::ExportGeneration::writing);
+  term_.catalog.commit();
+}
+
 void ExportRegistry::stage_abandonment() {
   for (const auto& [id, generation] : generations_) {
     if (generation.state() == pb::ExportGeneration::writing) stage_state(generation, pb::ExportGeneration::abandoned);

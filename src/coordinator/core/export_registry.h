@@ -36,6 +36,8 @@ class ExportRegistry {
 
   // Commits `generation` as being written by the job, with the next attempt number, which it returns.
   std::uint64_t commit_attempt(const std::string& job_id, pb::ExportGeneration generation);
+  // Commits a change of the generation that is being written.
+  void commit_progress(pb::ExportGeneration generation);
   // Abandons the generation that is being written, if there is one. Its job must start no further task for it.
   void commit_abandonment();
   // The job must succeed in the same commit. `generation` is the one that is being written, with its holders.

@@ -10,6 +10,8 @@
 namespace pipesort::coordinator {
 namespace {
 
+constexpr int kMaxMarkerConflictCount = 3;
+
 // Returns the parts of `sections` that lie within one of `ranges`. Both are in record order, and may be divided
 // differently.
 std::vector<pb::Section> intersect_sections(const std::vector<pb::Section>& sections,
@@ -96,7 +98,7 @@ class ObjectExportJob final : public ExportJobBase {
     TaskSpecs specs;
     pb::ExportTask& task = add_task(specs, worker, step);
     if (step == pb::ExportTask::inspect) *task.mutable_cleanups() = registry_.list_cleanups(worker);
-    if (step == pb::ExportTask::publish) *task.mutable_marker() = marker_;
+    if (step == pb::ExportTask::stage || step == pb::ExportTask::publish) *task.mutable_marker() = marker_;
     tasks_.run(std::move(specs), [this, worker, step, on_success](const TaskOutcomes& outcomes) {
       const TaskOutcome& outcome = outcomes.at(worker);
       registry_.record_cleanups(worker, outcome.spec.export_(), get_export_result(outcome));
@@ -196,9 +198,9 @@ class ObjectExportJob final : public ExportJobBase {
     store.set_job_key(context_.get_job_id());
     for (const auto& [name, upload] : uploads_) *store.add_objects() = upload.object();
     if (task_.objects().marker_etag().empty() && generation_.objects().replaced_ids().empty())
-      return complete_uploads({});
+      return run_on_uploads(pb::ExportTask::seal, [this] { publish_marker(); });
     run_on_uploads(pb::ExportTask::check,
-                   [this] { run_on_one_worker(pb::ExportTask::remove, &ObjectExportJob::complete_uploads); });
+                   [this] { run_on_one_worker(pb::ExportTask::remove, &ObjectExportJob::complete_replacing_uploads); });
   }
 
   // Divides the uploads among the workers.
@@ -217,12 +219,32 @@ class ObjectExportJob final : public ExportJobBase {
     });
   }
 
-  void complete_uploads(const pb::ObjectExportResult& /*removal*/) {
-    run_on_uploads(pb::ExportTask::seal,
-                   [this] { run_on_one_worker(pb::ExportTask::publish, &ObjectExportJob::commit_generation); });
+  void commit_marker_uploads(const pb::ObjectExportResult& result) {
+    *task_.mutable_objects()->mutable_generation() = *generation_.mutable_objects() = result.generation();
+    registry_.commit_progress(generation_);
   }
 
-  void commit_generation(const pb::ObjectExportResult& /*publication*/) {
+  void complete_replacing_uploads(const pb::ObjectExportResult& removal) {
+    commit_marker_uploads(removal);
+    run_on_uploads(pb::ExportTask::seal, [this] { stage_marker(); });
+  }
+
+  void stage_marker() { run_on_one_worker(pb::ExportTask::stage, &ObjectExportJob::commit_staged_marker); }
+
+  // From this commit on, the export is published even if the job ends. No replaced object is deleted before it.
+  void commit_staged_marker(const pb::ObjectExportResult& staged) {
+    commit_marker_uploads(staged);
+    publish_marker();
+  }
+
+  void publish_marker() { run_on_one_worker(pb::ExportTask::publish, &ObjectExportJob::commit_generation); }
+
+  void commit_generation(const pb::ObjectExportResult& publication) {
+    if (publication.has_marker_conflict()) {
+      if (++marker_conflict_count_ < kMaxMarkerConflictCount) return stage_marker();
+      throw Error(ErrorCode::kFailed, "the store has answered {} uploads of {}_SUCCESS with status=409",
+                  marker_conflict_count_, task_.directory());
+    }
     registry_.stage_publication(generation_);
     context_.succeed();
   }
@@ -232,6 +254,7 @@ class ObjectExportJob final : public ExportJobBase {
   // By name, which is the record order.
   std::map<std::string, pb::ObjectUpload> uploads_;
   pb::ExportMarker marker_;
+  int marker_conflict_count_ = 0;
 };
 
 }  // namespace

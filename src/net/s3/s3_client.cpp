@@ -241,13 +241,13 @@ std::optional<std::vector<std::string>> S3Client::list_parts(const MultipartUplo
 }
 
 bool S3Client::try_complete_upload(const MultipartUpload& upload, const std::vector<std::string>& part_etags,
-                                   const std::stop_token& stop) {
+                                   bool is_exclusive, const std::stop_token& stop) {
   std::string body = R"(<CompleteMultipartUpload xmlns="http://s3.amazonaws.com/doc/2006-03-01/">)";
   for (std::size_t index = 0; index < part_etags.size(); ++index)
     body += fmt::format(R"(<Part><PartNumber>{}</PartNumber><ETag>"{}"</ETag></Part>)", index + 1, part_etags[index]);
   body += "</CompleteMultipartUpload>";
   S3Request request = make_object_request("POST", upload.url, {{"uploadId", upload.id}});
-  request.headers["if-none-match"] = "*";
+  if (is_exclusive) request.headers["if-none-match"] = "*";
   request.body = std::as_bytes(std::span(body));
   try {
     session_.send(

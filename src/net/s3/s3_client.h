@@ -58,9 +58,9 @@ class S3Client {
                           const std::stop_token& stop);
   // Returns their ETags in order, or nothing if the upload has been completed or aborted.
   std::optional<std::vector<std::string>> list_parts(const MultipartUpload& upload, const std::stop_token& stop);
-  // Never overwrites an object. Returns false if there is one, or the upload does not exist. An earlier attempt of the
-  // same request may have caused either.
-  bool try_complete_upload(const MultipartUpload& upload, const std::vector<std::string>& part_etags,
+  // Returns false if the upload does not exist, or if `is_exclusive` and the object does. An earlier attempt of the
+  // same request may have caused either. Only an exclusive completion can throw a StoreRefusalError that is_conflict().
+  bool try_complete_upload(const MultipartUpload& upload, const std::vector<std::string>& part_etags, bool is_exclusive,
                            const std::stop_token& stop);
   // Returns false if the upload does not exist.
   bool try_abort_upload(const MultipartUpload& upload, const std::stop_token& stop);

@@ -48,9 +48,9 @@ std::string redact_store_text(std::string text, const S3Credentials& credentials
 }
 
 bool is_retryable_response(long status, const std::string& code) {
-  static const std::set<std::string> kCodes = {"BadDigest",     "ConditionalRequestConflict", "IncompleteBody",
-                                               "InternalError", "OperationAborted",           "RequestTimeout",
-                                               "SlowDown",      "ServiceUnavailable"};
+  static const std::set<std::string> kCodes = {"BadDigest",         "IncompleteBody", "InternalError",
+                                               "OperationAborted",  "RequestTimeout", "SlowDown",
+                                               "ServiceUnavailable"};
   return (status >= 500 && status != 501) || status == 408 || status == 429 || kCodes.contains(code);
 }
 
@@ -73,7 +73,10 @@ void S3Session::send(const std::string& description, S3Request request, const Re
     const S3Credentials credentials = get_credentials();
     try {
       const HttpResponse response = send_once(request, credentials, destination, stop);
-      throw_response_error(description, response, credentials);
+      // The conflict of a conditional completion lasts as long as its upload, unless it is with a concurrent one.
+      throw_response_error(
+          description, response, credentials,
+          /*retries_conflict=*/!request.headers.contains("if-none-match") || attempt_count < kMinRequestAttemptCount);
       return handle_response(response);
     } catch (const UnavailableError& error) {
       if (attempt_count >= kMinRequestAttemptCount && stopwatch.get_seconds() >= timeouts_.retry.count()) {
@@ -112,14 +115,15 @@ HttpResponse S3Session::send_once(const S3Request& request, const S3Credentials&
 }
 
 void S3Session::throw_response_error(const std::string& description, const HttpResponse& response,
-                                     const S3Credentials& credentials) {
+                                     const S3Credentials& credentials, bool retries_conflict) {
   // A response with status 200 can be an error too.
   const std::optional<StoreErrorText> error = parse_store_error(response.body);
   if (response.status / 100 == 2 && !error) return;
   const std::string code = redact_store_text(error ? error->code : "", credentials);
   std::string reason = fmt::format("status={}", response.status);
   if (error) reason += fmt::format(" code={:?} message={:?}", code, redact_store_text(error->message, credentials));
-  if (is_retryable_response(response.status, code)) throw UnavailableError("{}", reason);
+  if (is_retryable_response(response.status, code) || (retries_conflict && code == kConflictCode))
+    throw UnavailableError("{}", reason);
   if ((response.status == 400 || response.status == 403) && try_renew_credentials(credentials))
     throw UnavailableError("{}", reason);
   if (response.status / 100 == 3) reason += "; redirects are not followed, so check s3_endpoint and s3_region";

@@ -15,6 +15,8 @@ class StoreUnavailableError : public UnavailableError {
   using UnavailableError::UnavailableError;
 };
 
+inline constexpr std::string_view kConflictCode = "ConditionalRequestConflict";
+
 // The store has refused a request, and a repetition cannot help.
 class StoreRefusalError : public Error {
  public:
@@ -25,6 +27,8 @@ class StoreRefusalError : public Error {
   // Such as NoSuchKey.
   const std::string& get_store_code() const { return store_code_; }
   bool is_missing_upload() const { return store_code_ == "NoSuchUpload"; }
+  // Another request has changed the object since the start of an upload, which therefore cannot be completed.
+  bool is_conflict() const { return store_code_ == kConflictCode; }
 
  private:
   long status_;
@@ -56,7 +60,7 @@ class S3Session {
   HttpResponse send_once(const S3Request& request, const S3Credentials& credentials, MutableBytes destination,
                          const std::stop_token& stop);
   void throw_response_error(const std::string& description, const HttpResponse& response,
-                            const S3Credentials& credentials);
+                            const S3Credentials& credentials, bool retries_conflict);
   S3Credentials get_credentials();
   // Reads the file again. Returns whether it has other credentials than `used`.
   bool try_renew_credentials(const S3Credentials& used);

@@ -6,6 +6,7 @@
 #include "storage/files/export_file_name.h"
 #include "util/concurrency/parallel.h"
 #include "util/json.h"
+#include "util/logging.h"
 #include "util/random_id.h"
 #include "util/utf8.h"
 #include "worker/tasks/export_marker.h"
@@ -41,6 +42,12 @@ void remove_in_random_batches(const std::function<std::map<std::string, Element>
     if (batch.size() == remaining.size()) return;
     for (const auto& entry : batch) removed_keys.insert(entry.first);
   }
+}
+
+void set_rollback(const std::pair<std::string, std::string>& upload, pb::ObjectGeneration& generation) {
+  if (!generation.rollback_upload_id().empty()) generation.add_superseded_upload_ids(generation.rollback_upload_id());
+  generation.set_rollback_upload_id(upload.first);
+  generation.set_rollback_part_etag(upload.second);
 }
 
 }  // namespace
@@ -105,16 +112,25 @@ pb::ObjectExportResult ObjectExportPrefix::inspect() const {
   return result;
 }
 
+std::pair<std::string, std::string> ObjectExportPrefix::start_marker_upload(const std::string& text) const {
+  const net::MultipartUpload upload = client_.create_upload(get_marker_url(), stop_);
+  try {
+    return {upload.id, client_.upload_part(upload, 0, std::as_bytes(std::span(text)), stop_)};
+  } catch (const net::StoreUnavailableError&) {
+    throw;
+  } catch (const Error&) {
+    // No cleanup knows its ID, so this also follows a cancellation.
+    client_.try_abort_upload(upload, {});
+    throw;
+  }
+}
+
 pb::ObjectGeneration ObjectExportPrefix::start_marker_uploads(const pb::ObjectExportTask& task) const {
   pb::ObjectGeneration generation = task.generation();
   const std::optional<net::SmallObject> replaced =
       task.marker_etag().empty() ? std::nullopt : client_.read_small_object(get_marker_url(), stop_);
-  if (replaced && replaced->etag == task.marker_etag()) {
-    const net::MultipartUpload upload = client_.create_upload(get_marker_url(), stop_);
-    generation.set_rollback_upload_id(upload.id);
-    generation.set_rollback_part_etag(
-        client_.upload_part(upload, 0, std::as_bytes(std::span(replaced->contents)), stop_));
-  }
+  if (replaced && replaced->etag == task.marker_etag())
+    set_rollback(start_marker_upload(replaced->contents), generation);
   generation.set_marker_upload_id(client_.create_upload(get_marker_url(), stop_).id);
   return generation;
 }
@@ -147,13 +163,17 @@ void ObjectExportPrefix::require_no_marker() const {
   throw RefusedError("{} has been written during the job, or cannot be deleted", get_marker_url().format());
 }
 
-void ObjectExportPrefix::remove_replaced_marker(const pb::ObjectExportTask& task) const {
+pb::ObjectGeneration ObjectExportPrefix::remove_replaced_marker(const pb::ObjectExportTask& task) const {
   // Throws for an object that no export has written. The step publish would too, but after the deletion.
   list_exported_objects();
   // A store may ignore the condition of the deletion.
   const std::optional<net::SmallObject> marker = client_.read_small_object(get_marker_url(), stop_);
-  if (marker && marker->etag == task.marker_etag()) client_.delete_object(get_marker_url(), marker->etag, stop_);
+  const bool is_replaced = marker && marker->etag == task.marker_etag();
+  if (is_replaced) client_.delete_object(get_marker_url(), marker->etag, stop_);
   require_no_marker();
+  pb::ObjectGeneration generation = task.generation();
+  if (is_replaced) set_rollback(start_marker_upload(marker->contents), generation);
+  return generation;
 }
 
 void ObjectExportPrefix::complete_uploads(const pb::ObjectExportTask& task) const {
@@ -161,12 +181,23 @@ void ObjectExportPrefix::complete_uploads(const pb::ObjectExportTask& task) cons
     const pb::ObjectUpload& expected = task.uploads(static_cast<int>(index));
     // An earlier task may have completed it. The step publish notices a missing object.
     if (const std::vector<std::string> etags = list_checked_parts(expected, stop); !etags.empty())
-      client_.try_complete_upload(make_upload(expected), etags, stop);
+      client_.try_complete_upload(make_upload(expected), etags, /*is_exclusive=*/false, stop);
   };
   run_in_parallel(task.uploads_size(), kMetadataRequestCount, complete_upload, stop_);
 }
 
-void ObjectExportPrefix::check_objects(const std::set<std::uint64_t>& replaced_ids, pb::ExportMarker& marker) const {
+std::map<std::uint64_t, std::uint64_t> ObjectExportPrefix::count_objects() const {
+  std::map<std::uint64_t, std::uint64_t> counts;
+  const auto add_object = [&](const net::ObjectVersion& object) {
+    if (const std::optional<std::uint64_t> id = storage::find_object_generation_id(get_name(object.url))) ++counts[*id];
+  };
+  client_.list_objects(prefix_, add_object, stop_);
+  return counts;
+}
+
+std::string ObjectExportPrefix::format_checked_marker(const pb::ObjectGeneration& generation,
+                                                      pb::ExportMarker marker) const {
+  const std::set<std::uint64_t> replaced_ids(generation.replaced_ids().begin(), generation.replaced_ids().end());
   std::map<std::string, net::ObjectVersion> objects = list_exported_objects();
   std::erase_if(objects, [&](const auto& entry) {
     return replaced_ids.contains(storage::find_object_generation_id(entry.first).value_or(0));
@@ -182,53 +213,111 @@ void ObjectExportPrefix::check_objects(const std::set<std::uint64_t>& replaced_i
   if (!has_marker_objects(marker, objects)) {
     throw RefusedError("{} has received the objects of another export during the job", prefix_.format());
   }
+  return format_json(marker) + "\n";
 }
 
-void ObjectExportPrefix::write_marker(const pb::ObjectGeneration& generation, pb::ExportMarker marker) const {
-  const std::set<std::uint64_t> replaced_ids(generation.replaced_ids().begin(), generation.replaced_ids().end());
-  check_objects(replaced_ids, marker);
-  const net::MultipartUpload upload{get_marker_url(), generation.marker_upload_id()};
-  const std::string text = format_json(marker) + "\n";
-  std::string part_etag;
-  try {
-    part_etag = client_.upload_part(upload, 0, std::as_bytes(std::span(text)), stop_);
-  } catch (const net::StoreRefusalError& error) {
-    if (error.is_missing_upload()) return;
-    throw;
-  }
-  // These are rollbacks, and what attempts have left that ended in their step prepare.
-  for (const net::MultipartUpload& other : client_.list_uploads(get_marker_url(), stop_)) {
-    if (other.url == upload.url && other.id != upload.id) client_.try_abort_upload(other, stop_);
-  }
-  if (!replaced_ids.empty()) {
-    // A rollback may have preceded its abort.
-    require_no_marker();
-    delete_unpublished_objects(replaced_ids);
-    check_objects({}, marker);
-  }
-  client_.try_complete_upload(upload, {part_etag}, stop_);
+pb::ObjectGeneration ObjectExportPrefix::stage_marker(const pb::ObjectExportTask& task, pb::ExportMarker marker) const {
+  pb::ObjectGeneration generation = task.generation();
+  generation.set_staged_object_count(marker.store().objects_size());
+  generation.add_superseded_upload_ids(generation.marker_upload_id());
+  require_no_marker();
+  generation.set_marker_upload_id(start_marker_upload(format_checked_marker(generation, std::move(marker))).first);
+  return generation;
 }
 
-void ObjectExportPrefix::publish(const pb::ObjectExportTask& task, pb::ExportMarker marker) const {
+std::optional<std::string> ObjectExportPrefix::find_marker_part(const pb::ObjectGeneration& generation) const {
+  const std::optional<std::vector<std::string>> etags =
+      client_.list_parts({get_marker_url(), generation.marker_upload_id()}, stop_);
+  return etags && !etags->empty() ? std::optional(etags->front()) : std::nullopt;
+}
+
+std::optional<std::string> ObjectExportPrefix::upload_marker_part(const pb::ObjectGeneration& generation,
+                                                                  const std::string& text) const try {
+  return client_.upload_part({get_marker_url(), generation.marker_upload_id()}, 0, std::as_bytes(std::span(text)),
+                             stop_);
+} catch (const net::StoreRefusalError& error) {
+  if (error.is_missing_upload()) return std::nullopt;
+  throw;
+}
+
+bool ObjectExportPrefix::try_complete_marker(const std::string& upload_id, const std::string& part_etag) const try {
+  client_.try_complete_upload({get_marker_url(), upload_id}, {part_etag}, /*is_exclusive=*/true, stop_);
+  return true;
+} catch (const net::StoreRefusalError& error) {
+  if (error.is_conflict()) return false;
+  throw;
+}
+
+void ObjectExportPrefix::delete_replaced_objects(std::uint64_t generation_id,
+                                                 const pb::ObjectGeneration& generation) const {
+  if (generation.replaced_ids().empty()) return;
+  require_no_marker();
+  delete_unpublished_objects({generation.replaced_ids().begin(), generation.replaced_ids().end()});
+  if (const auto counts = count_objects(); counts.size() > counts.count(generation_id))
+    throw RefusedError("{} still has the objects of another export", prefix_.format());
+}
+
+bool ObjectExportPrefix::try_publish(const pb::ObjectExportTask& task, pb::ExportMarker marker) const {
   abort_uploads(task.generation_id());
-  if (read_published_id() == task.generation_id()) return;
-  write_marker(task.generation(), std::move(marker));
-  if (read_published_id() != task.generation_id()) {
-    throw RefusedError("another program has written {}, or aborted its upload", get_marker_url().format());
+  if (read_published_id() == task.generation_id()) return true;
+  const pb::ObjectGeneration& generation = task.generation();
+  const std::optional<std::string> part_etag =
+      generation.has_staged_object_count()
+          ? find_marker_part(generation)
+          : upload_marker_part(generation, format_checked_marker(generation, std::move(marker)));
+  if (part_etag) {
+    // These are rollbacks, superseded uploads, and what tasks have left whose result was lost.
+    for (const net::MultipartUpload& other : client_.list_uploads(get_marker_url(), stop_)) {
+      if (other.url == get_marker_url() && other.id != generation.marker_upload_id()) abort_marker_upload(other.id);
+    }
+    delete_replaced_objects(task.generation_id(), generation);
+    if (!try_complete_marker(generation.marker_upload_id(), *part_etag)) return false;
   }
+  if (read_published_id() == task.generation_id()) return true;
+  throw RefusedError("another program has written {}, or aborted its upload", get_marker_url().format());
 }
 
 void ObjectExportPrefix::clean_generation(const pb::ExportGeneration& generation) const {
   const pb::ObjectGeneration& objects = generation.objects();
+  for (const std::string& upload_id : objects.superseded_upload_ids()) abort_marker_upload(upload_id);
+  // A user or a later job may have deleted staged objects.
+  if (objects.has_staged_object_count() && count_objects()[generation.id()] == objects.staged_object_count())
+    return finish_publication(generation);
+  roll_back(generation);
+}
+
+void ObjectExportPrefix::finish_publication(const pb::ExportGeneration& generation) const {
+  const pb::ObjectGeneration& objects = generation.objects();
+  abort_marker_upload(objects.rollback_upload_id());
+  abort_uploads(generation.id());
+  // The upload has ended before a later job changes the prefix, so a late cleanup deletes nothing.
+  const std::optional<std::string> part_etag = find_marker_part(objects);
+  if (!part_etag) return;
+  try {
+    delete_replaced_objects(generation.id(), objects);
+    try_complete_marker(objects.marker_upload_id(), *part_etag);
+  } catch (const RefusedError& error) {
+    // Another worker has finished, or another program writes to the prefix.
+    spdlog::debug("export_publication_skipped error={}", quote_log_value(error.what()));
+  }
+  abort_marker_upload(objects.marker_upload_id());
+}
+
+// It deletes no replaced object, because a late request or a later job may have removed the marker of an export that is
+// still complete.
+void ObjectExportPrefix::roll_back(const pb::ExportGeneration& generation) const {
+  const pb::ObjectGeneration& objects = generation.objects();
   // From here on, no task can publish the generation, or add an object to it.
-  client_.try_abort_upload({get_marker_url(), objects.marker_upload_id()}, stop_);
+  abort_marker_upload(objects.marker_upload_id());
   abort_uploads(generation.id());
   delete_unpublished_objects({generation.id()});
-  if (const net::MultipartUpload rollback{get_marker_url(), objects.rollback_upload_id()}; !rollback.id.empty()) {
-    if (!client_.read_small_object(get_marker_url(), stop_))
-      client_.try_complete_upload(rollback, {objects.rollback_part_etag()}, stop_);
-    client_.try_abort_upload(rollback, stop_);
-  }
+  if (!objects.rollback_upload_id().empty() && !client_.read_small_object(get_marker_url(), stop_))
+    try_complete_marker(objects.rollback_upload_id(), objects.rollback_part_etag());
+  abort_marker_upload(objects.rollback_upload_id());
+}
+
+void ObjectExportPrefix::abort_marker_upload(const std::string& upload_id) const {
+  if (!upload_id.empty()) client_.try_abort_upload({get_marker_url(), upload_id}, stop_);
 }
 
 void ObjectExportPrefix::abort_uploads(std::uint64_t generation_id) const {

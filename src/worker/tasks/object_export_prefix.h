@@ -27,16 +27,19 @@ class ObjectExportPrefix {
   pb::ObjectGeneration start_marker_uploads(const pb::ObjectExportTask& task) const;
   // Throws CorruptionError unless the store has exactly the parts of `task.uploads`.
   void check_uploads(const pb::ObjectExportTask& task) const;
-  // Deletes the marker with `task.marker_etag`.
-  void remove_replaced_marker(const pb::ObjectExportTask& task) const;
+  // Deletes the marker with `task.marker_etag`. Returns `task.generation` with a new upload for the rollback, because a
+  // store may refuse to complete one that has begun before a deletion of its object.
+  pb::ObjectGeneration remove_replaced_marker(const pb::ObjectExportTask& task) const;
   // Makes the objects of `task.uploads` visible. Throws CorruptionError if the store has other parts.
   void complete_uploads(const pb::ObjectExportTask& task) const;
-  // If the prefix has the objects of `marker`, and otherwise only replaced ones, deletes the latter and writes
-  // `marker`. Aborts the uploads that lost workers have left.
-  void publish(const pb::ObjectExportTask& task, pb::ExportMarker marker) const;
-  // Aborts the uploads of an abandoned generation, and deletes its objects unless _SUCCESS names them. Restores the
-  // marker that it was replacing, unless the deletion of that export has begun. It deletes no replaced object, because
-  // a late request or a later job may have removed the marker of an export that is still complete.
+  // Returns `task.generation` with a new upload whose part is `marker`. Throws unless the prefix has its objects, and
+  // otherwise only replaced ones.
+  pb::ObjectGeneration stage_marker(const pb::ObjectExportTask& task, pb::ExportMarker marker) const;
+  // Deletes the replaced objects, which requires a staged generation, and writes `marker`. Aborts the uploads that lost
+  // workers have left. Returns false if the store reports a conflict for the upload of the marker.
+  bool try_publish(const pb::ObjectExportTask& task, pb::ExportMarker marker) const;
+  // Finishes the publication of an abandoned generation that is staged. For any other, it aborts the uploads, deletes
+  // the objects unless _SUCCESS names them, and restores the marker that it was replacing.
   void clean_generation(const pb::ExportGeneration& generation) const;
 
  private:
@@ -49,10 +52,25 @@ class ObjectExportPrefix {
   net::MultipartUpload make_upload(const pb::ObjectUpload& upload) const;
   // Returns the ETags of the parts, or none if the upload has ended. Throws CorruptionError if they are not `expected`.
   std::vector<std::string> list_checked_parts(const pb::ObjectUpload& expected, const std::stop_token& stop) const;
-  // Sets the ETags in `marker`. Throws unless the prefix has its objects, and others only of `replaced_ids`.
-  void check_objects(const std::set<std::uint64_t>& replaced_ids, pb::ExportMarker& marker) const;
+  // By generation ID. Ignores foreign objects.
+  std::map<std::uint64_t, std::uint64_t> count_objects() const;
+  // Returns the text of `marker` with the ETags. Throws unless the prefix has its objects, and otherwise only those
+  // that `generation` replaces.
+  std::string format_checked_marker(const pb::ObjectGeneration& generation, pb::ExportMarker marker) const;
   void require_no_marker() const;
-  void write_marker(const pb::ObjectGeneration& generation, pb::ExportMarker marker) const;
+  // Returns the ID of a new upload of _SUCCESS, and the ETag of its part `text`.
+  std::pair<std::string, std::string> start_marker_upload(const std::string& text) const;
+  // Returns false for a conflict.
+  bool try_complete_marker(const std::string& upload_id, const std::string& part_etag) const;
+  // Returns the ETag of the part of the generation's _SUCCESS, or nothing if its upload has ended.
+  std::optional<std::string> find_marker_part(const pb::ObjectGeneration& generation) const;
+  // The same, but it uploads the part.
+  std::optional<std::string> upload_marker_part(const pb::ObjectGeneration& generation, const std::string& text) const;
+  // Throws RefusedError if the prefix has a marker, or objects of other generations afterwards.
+  void delete_replaced_objects(std::uint64_t generation_id, const pb::ObjectGeneration& generation) const;
+  void finish_publication(const pb::ExportGeneration& generation) const;
+  void roll_back(const pb::ExportGeneration& generation) const;
+  void abort_marker_upload(const std::string& upload_id) const;
   void abort_uploads(std::uint64_t generation_id) const;
   // Deletes the objects of these generations, except those that _SUCCESS names.
   void delete_unpublished_objects(std::set<std::uint64_t> generation_ids) const;

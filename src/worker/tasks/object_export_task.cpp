@@ -33,11 +33,15 @@ void run_object_export_step(TaskRun& run, pb::ExportResult& result, const std::s
     case pb::ExportTask::check:
       return prefix.check_uploads(task.objects());
     case pb::ExportTask::remove:
-      return prefix.remove_replaced_marker(task.objects());
+      *result.mutable_objects()->mutable_generation() = prefix.remove_replaced_marker(task.objects());
+      return;
     case pb::ExportTask::seal:
       return prefix.complete_uploads(task.objects());
+    case pb::ExportTask::stage:
+      *result.mutable_objects()->mutable_generation() = prefix.stage_marker(task.objects(), task.marker());
+      return;
     case pb::ExportTask::publish:
-      return prefix.publish(task.objects(), task.marker());
+      return result.mutable_objects()->set_has_marker_conflict(!prefix.try_publish(task.objects(), task.marker()));
     default:
       throw InvalidInputError("export to an object store has unknown step={}", static_cast<int>(task.step()));
   }

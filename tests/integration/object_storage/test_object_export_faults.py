@@ -139,6 +139,91 @@ def test_failed_replacement_keeps_the_old_export(cluster, store, bucket, operati
     assert (("delete", "night/_SUCCESS") in store.history) == deletes_marker
 
 
+def export_old_records(cluster):
+    cluster.put_bytes("old", make_records(30_000, seed=1))
+    cluster.run("export", "old", f"{ROOT}/night")
+
+
+@pytest.mark.parametrize("operation, name", [("delete", "part-"), ("complete", "_SUCCESS")])
+def test_replacement_that_is_cancelled_in_its_last_step_is_finished(cluster, store, bucket, operation, name):
+    export_old_records(cluster)
+    has_cancelled = threading.Event()
+    is_selected = select_requests(operation, name)
+    gate = RequestGate(store, lambda request: is_selected(request) and not has_cancelled.is_set())
+    export = cluster.spawn(*EXPORT, "--replace")
+    gate.wait_for_request()
+    has_cancelled.set()
+    cluster.run("cancel", "job")
+    export.wait(EXIT_CANCELLED)
+    wait_until(lambda: "night/_SUCCESS" in store.objects, "the new _SUCCESS is written")
+    gate.open()
+    assert_complete_export(bucket)
+
+
+@pytest.mark.parametrize("operation, name", [("delete", "part-"), ("complete", "_SUCCESS")])
+def test_replacement_that_fails_in_its_last_step_is_finished(cluster, store, bucket, operation, name):
+    export_old_records(cluster)
+    is_selected = select_requests(operation, name)
+    # One old object is deleted in any case.
+    counter = itertools.count(operation == "complete")
+    store.intercept = lambda request: (
+        make_error(403, "Denied") if is_selected(request) and next(counter) else store.carry_out(request)
+    )
+    cluster.run(*EXPORT, "--replace", expected_exit_code=EXIT_FAILED)
+    store.intercept = store.carry_out
+    # A job cleans up the earlier attempts before it inspects the prefix.
+    refusal = cluster.run("export", "old", f"{ROOT}/night", expected_exit_code=EXIT_REFUSED)
+    assert "already holds a completed export" in refusal.stderr
+    assert_complete_export(bucket)
+
+
+class ConflictingStore:
+    """Refuses to complete the uploads in `conflicting_ids`, which gets those that span a deletion of their object."""
+
+    def __init__(self, store):
+        self.store = store
+        self.conflicting_ids = set()
+        store.intercept = self.answer
+
+    def answer(self, request):
+        if request.operation == "delete":
+            self.conflicting_ids.update(upload_id for key, upload_id in list(self.store.uploads) if key == request.key)
+        if request.operation == "complete" and request.query["uploadId"] in self.conflicting_ids:
+            return make_error(409, "ConditionalRequestConflict")
+        return self.store.carry_out(request)
+
+
+def test_replacement_and_rollback_complete_no_upload_that_spans_a_deletion(cluster, store, bucket):
+    export_old_records(cluster)
+    conflicting_store = ConflictingStore(store)
+    cluster.run(*EXPORT, "--replace")
+    assert_complete_export(bucket)
+    is_selected = select_requests("complete")
+    store.intercept = lambda request: (
+        make_error(403, "Denied") if is_selected(request) else conflicting_store.answer(request)
+    )
+    cluster.run("export", "old", f"{ROOT}/night", "--replace", expected_exit_code=EXIT_FAILED)
+    wait_until(lambda: "night/_SUCCESS" in store.objects, "the old _SUCCESS is restored")
+    assert_complete_export(bucket)
+
+
+@pytest.mark.parametrize("is_replacement", [False, True])
+def test_conflict_restarts_the_upload_of_the_marker(cluster, store, bucket, is_replacement):
+    if is_replacement:
+        export_old_records(cluster)
+    conflicting_store = ConflictingStore(store)
+    counter = itertools.count()
+
+    def refuse_first_marker(request):
+        if select_requests("complete", "_SUCCESS")(request) and next(counter) == 0:
+            conflicting_store.conflicting_ids.add(request.query["uploadId"])
+        return conflicting_store.answer(request)
+
+    store.intercept = refuse_first_marker
+    cluster.run(*EXPORT, "--replace")
+    assert_complete_export(bucket)
+
+
 def test_cleanup_of_a_returning_worker_keeps_the_old_export_during_a_later_replacement(cluster, store, bucket):
     cluster.run("export", "data", f"{ROOT}/night")
     old_keys = set(store.objects)
