@@ -26,16 +26,20 @@
 - **A join could show absent fields as zeros.** If the left input was a join's output that was sorted by `matched`, an
   unmatched right record copied its key into that byte. A field has only one byte for its presence, so this is refused.
 
+- **An absent binary number was the key zero.** A key field with its own presence byte would have changed the key index, lookups, the
+  concatenated keys and the join. A sentinel such as the smallest integer only moves the collision. So the sort passes such keys through
+  its filter, which refuses an absent one unless `matched` is in the key, as it refuses a blank packed number. A check of the schema alone would
+  also have refused inputs whose absent records an earlier `--where` has dropped.
+- **Binary columns with nulls or several sizes lost trailing blanks and zero bytes** as `text`. They are now hex digits, which keep
+  their order, and work in conditions, lookups and CSV without a new type. The price is twice the bytes.
+- **Floating-point columns with nulls refused NaN** as `decimal`. They now have a presence byte, like the fields of a join. A special NaN
+  for null would have grouped it with the real ones.
+- A conflict at the completion of `_SUCCESS` [restarts its upload](object-storage.md#the-last-step-of-a-replacement).
+
 ## Not fixed
 
 - After such a late `DELETE`, the old objects have no `_SUCCESS`. Fencing it needs a rollback that overwrites the marker
   with another ETag.
-- AWS documents that an upload whose completion gets `409 ConditionalRequestConflict` must be started again. The client
-  does not do that, and all workers complete a rollback at once. The old objects stay in any case.
-- An absent binary number is zero as a key, as documented. So it is grouped with a real zero, and a further join pairs them.
-- A binary column with nulls or several sizes becomes `text` without a schema. Trailing blanks and zero bytes are then
-  padding, and other bytes than UTF-8 are refused with advice that suits only text.
-- A floating-point column with nulls becomes `decimal` without a schema, which refuses NaN and values with over 40 characters.
 - The error for keys of different scales does not print the scales.
 
 ## Not checked

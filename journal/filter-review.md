@@ -42,6 +42,11 @@ stays linear. The proof then misses such a key only if its count is a multiple o
 pass through decimal digits each time that they are added. `verify` has no counts in the output, so it compares the sum of the input's key hashes with
 the one that the sort has stored.
 
+The sums keep six bytes for the carries of 2^48 records, which no input has. The cluster's sort knows its record count, and gives the bytes that
+the carries do not need to the count. That is exact below 2^32 records, and has at least 24 bits below 2^40. An exact count for any input does not fit
+the output's record. Reporting each wrap of the count to the proof would do without it, but through the combiner, the merge and truncated rounds,
+where a mistake fails correct sorts. That was not built.
+
 ## Lookups of keys that are padded with zero bytes
 
 `get --equals` and `--keys-from` padded only with blanks, and so missed records that `--where` finds and that CSV prints like the key.

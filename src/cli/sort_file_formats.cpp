@@ -100,8 +100,16 @@ void SortFileFormats::infer_parquet_records(const std::vector<record::InputSourc
     schema = record::infer_parquet_schema(inputs, stop).value_or(schema);
     decoding.set_schema(schema);
     // Nulls sort first, as they do in whole rows.
-    key = record::resolve_key_names(schema, key);
-    for (pb::KeyField& field : key) field.set_blanks_first(record::convert_key_field(field).has_decimal_digits());
+    for (pb::KeyField& field : record::resolve_key_names(schema, std::exchange(key, {}))) {
+      const pb::SchemaField& column = *record::find_named_field(schema, field);
+      if (column.has_presence()) {
+        pb::KeyField& presence = *key.Add();
+        presence.set_offset(column.presence().offset());
+        presence.set_length(1);
+      }
+      field.set_blanks_first(record::convert_key_field(field).has_decimal_digits());
+      *key.Add() = field;
+    }
   }
 }
 

@@ -35,7 +35,8 @@ parquet::schema::NodePtr make_column_node(const std::string& name, const ColumnH
       return make_node(LogicalType::Decimal(static_cast<int>(column.precision), static_cast<int>(column.scale)),
                        column.value_size == 16 ? Type::FIXED_LEN_BYTE_ARRAY : integer_type);
     case ColumnType::kBytes:
-      return make_node(LogicalType::None(), Type::FIXED_LEN_BYTE_ARRAY);
+      return make_node(LogicalType::None(),
+                       column.storage == Storage::kVariableBytes ? Type::BYTE_ARRAY : Type::FIXED_LEN_BYTE_ARRAY);
     case ColumnType::kString:
       return make_node(LogicalType::String(), Type::BYTE_ARRAY);
     default:

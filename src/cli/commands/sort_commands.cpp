@@ -161,7 +161,7 @@ void run_sort_file(Context& context, const SortFileArguments& arguments) {
   options.key = record::convert_key_fields(key);
   record::validate_unique_mode(arguments.filter, options.unique);
   std::optional<record::RecordFilter> filter;
-  if (record::RecordFilter::is_needed(arguments.filter))
+  if (record::RecordFilter::is_needed(arguments.filter, schema, key))
     options.filter = &filter.emplace(arguments.filter, schema, key);
   formats.prepare_output(schema);
   const bool uses_stdout = io::is_standard_output(options.output_path);

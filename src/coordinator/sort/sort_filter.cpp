@@ -54,7 +54,7 @@ pb::UnmatchedKeys find_unmatched_keys(const pb::SortFilter& filter, const pb::Fi
 }  // namespace
 
 void apply_sort_filter(const pb::SortRequest& request, const WorkerMap& workers, SortParameters& parameters) {
-  if (!record::RecordFilter::is_needed(request.filter())) return;
+  if (!record::RecordFilter::is_needed(request.filter(), request.schema(), request.key())) return;
   record::validate_job_filter(request.filter());
   record::validate_unique_mode(request.filter(), request.unique());
   plan::SortShape& shape = parameters.shape;
@@ -64,6 +64,7 @@ void apply_sort_filter(const pb::SortRequest& request, const WorkerMap& workers,
   *definition.mutable_schema() = request.schema();
   definition.mutable_schema()->set_record_size(shape.record_size);
   *definition.mutable_key() = request.key();
+  definition.set_input_record_count(shape.record_count);
   // Many keys take long to parse, so that is left to the workers.
   pb::RecordFilter options = request.filter();
   options.clear_omitted_keys();

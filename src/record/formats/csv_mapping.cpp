@@ -49,6 +49,10 @@ class SchemaColumns {
     const auto encode_field = [&](char* destination) {
       const RecordEncoder::Field& field = fields_[index];
       std::string_view value = row.cells[column_indexes[index]];
+      if (field.presence_offset) {
+        if (value.find_first_not_of(' ') == std::string_view::npos) return field.encode_absent_value(destination);
+        RecordEncoder::mark_present(field, record);
+      }
       if (field.is_numeric && separator != ',') {
         // A field with three decimal places explains the digits.
         if (field.scale != 3 && may_separate_thousands(value, separator)) throw_ambiguous_number();

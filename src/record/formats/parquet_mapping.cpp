@@ -3,6 +3,7 @@
 #include "record/formats/parquet_values.h"
 #include "record/formats/record_encoder.h"
 #include "record/schema/schema.h"
+#include "util/hex.h"
 #include "util/utf8.h"
 
 namespace pipesort::record {
@@ -12,7 +13,7 @@ using parquet_protocol::ColumnHeader;
 using parquet_protocol::ColumnType;
 using parquet_protocol::ColumnView;
 
-enum class ValueConversion : std::uint8_t { kString, kBytes, kNumber, kDateDigits, kFloat, kFormattedText };
+enum class ValueConversion : std::uint8_t { kString, kBytes, kHex, kNumber, kDateDigits, kFloat, kFormattedText };
 
 // Returns nothing if the field cannot take values of that type.
 std::optional<ValueConversion> choose_conversion(ColumnType type, const RecordEncoder::Field& field) {
@@ -22,6 +23,7 @@ std::optional<ValueConversion> choose_conversion(ColumnType type, const RecordEn
   if (type == ColumnType::kBytes || type == ColumnType::kUuid) {
     if (field.is_numeric) return std::nullopt;
     if (is_bytes) return ValueConversion::kBytes;
+    if (field.is_hex) return ValueConversion::kHex;
     // Old writers do not mark their strings.
     return type == ColumnType::kBytes ? ValueConversion::kString : ValueConversion::kFormattedText;
   }
@@ -66,6 +68,10 @@ class ColumnConverter {
           if (value.size() != field_.length) throw_size_error(value.size());
           copy_short(value, field);
         });
+      case ValueConversion::kHex:
+        return convert([&](std::string_view value, char* field) {
+          encoder.encode_value(value.empty() ? std::string(1, '\0') : encode_hex(value), /*is_ascii=*/true, field);
+        });
       case ValueConversion::kNumber:
         return convert([&](std::string_view value, char* field) {
           encoder.encode_number(read_column_number(column_, value), field);
@@ -82,6 +88,13 @@ class ColumnConverter {
         return convert([&](std::string_view value, char* field) {
           encoder.encode_value(format_column_value(column_, value, buffer), /*is_ascii=*/true, field);
         });
+    }
+  }
+
+  void mark_present_values(const ColumnView& view, char* records, std::size_t record_size) const {
+    for (std::size_t index = 0; field_.presence_offset && index < view.row_count; ++index) {
+      if (view.levels.empty() || std::cmp_equal(view.levels[index], column_.max_level))
+        RecordEncoder::mark_present(field_, records + index * record_size);
     }
   }
 
@@ -117,6 +130,7 @@ class ColumnConverter {
         },
         [&](std::size_t index) {
           if (field_.has_blank_value) return;
+          if (field_.presence_offset) return field_.encode_absent_value(output + index * stride);
           throw ParquetValueError(index, column_index_,
                                   fmt::format("is null, but the type {} has no blank value, unlike text and packed",
                                               get_field_type_name(field_.type)));
@@ -142,8 +156,10 @@ void convert_batch(const RecordEncoder& encoder, std::span<const ColumnConverter
   const std::size_t record_size = blank_record.size();
   for (std::size_t index = 0; index < batch.row_count; ++index)
     blank_record.copy(records + index * record_size, record_size);
-  for (std::size_t index = 0; index < converters.size(); ++index)
+  for (std::size_t index = 0; index < converters.size(); ++index) {
     converters[index].convert_column(batch.columns[index], records + encoder.get_fields()[index].offset, record_size);
+    converters[index].mark_present_values(batch.columns[index], records, record_size);
+  }
   for (std::size_t index = 0; encoder.has_overlaps() && index < converters.size(); ++index)
     converters[index].check_overlaps(batch.columns[index], records, record_size);
 }

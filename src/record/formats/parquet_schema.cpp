@@ -1,6 +1,7 @@
 #include "record/formats/parquet_schema.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "record/formats/parquet_values.h"
 #include "record/formats/record_encoder.h"
@@ -14,9 +15,6 @@ namespace {
 using parquet_protocol::ColumnHeader;
 using parquet_protocol::ColumnType;
 
-// Holds the digits of every floating-point number between 1e-20 and 1e38.
-constexpr std::size_t kFloatTextLength = 40;
-
 pb::SchemaField make_inferred_field(pb::SchemaField::Type type, std::size_t length, int scale = 0) {
   pb::SchemaField field;
   field.set_type(type);
@@ -27,6 +25,18 @@ pb::SchemaField make_inferred_field(pb::SchemaField::Type type, std::size_t leng
 
 pb::SchemaField make_packed_field(std::size_t digit_count, int scale) {
   return make_inferred_field(pb::SchemaField::packed, digit_count / 2 + 1, scale);
+}
+
+pb::SchemaField make_hex_field(std::size_t value_size) {
+  pb::SchemaField field = make_inferred_field(pb::SchemaField::text, 2 * value_size);
+  field.set_hex(true);
+  return field;
+}
+
+pb::SchemaField make_nullable_float_field(std::size_t length) {
+  pb::SchemaField field = make_inferred_field(pb::SchemaField::float_be, length);
+  field.mutable_presence()->set_is_own(true);
+  return field;
 }
 
 bool depends_on_values(const ColumnHeader& column) {
@@ -55,17 +65,17 @@ std::optional<pb::ParquetSummary::Column> summarize_column(const ColumnHeader& h
     case ColumnType::kUnsigned:
       return use_fields(make_inferred_field(pb::SchemaField::uint_be, size), make_packed_field(size == 4 ? 10 : 20, 0));
     case ColumnType::kFloat:
-      return use_fields(make_inferred_field(pb::SchemaField::float_be, size),
-                        make_inferred_field(pb::SchemaField::decimal, kFloatTextLength));
+      return use_fields(make_inferred_field(pb::SchemaField::float_be, size), make_nullable_float_field(size));
     case ColumnType::kDecimal:
       *column.mutable_general_field() = make_packed_field(header.precision, static_cast<int>(header.scale));
       return column;
     case ColumnType::kBytes: {
       const bool is_fixed = header.storage == parquet_protocol::Storage::kFixedBytes;
-      if (!is_fixed && (values.min_size != values.max_size || values.max_size == 0)) return use_text(values.max_size);
       const std::size_t length = is_fixed ? size : values.max_size;
-      return use_fields(make_inferred_field(pb::SchemaField::bytes, length),
-                        make_inferred_field(pb::SchemaField::text, length));
+      if (is_fixed || (values.min_size == length && length > 0))
+        return use_fields(make_inferred_field(pb::SchemaField::bytes, length), make_hex_field(length));
+      *column.mutable_general_field() = make_hex_field(length);
+      return column;
     }
     case ColumnType::kString:
       return use_text(values.max_size);
@@ -88,7 +98,8 @@ std::optional<pb::ParquetSummary::Column> summarize_column(const ColumnHeader& h
 
 // Returns false unless one field can hold the values of both.
 bool try_widen_field(const pb::SchemaField& other, pb::SchemaField& field) {
-  if (other.type() != field.type() || (field.type() == pb::SchemaField::bytes && other.length() != field.length()))
+  if (other.type() != field.type() || other.hex() != field.hex() ||
+      (field.type() == pb::SchemaField::bytes && other.length() != field.length()))
     return false;
   if (field.type() == pb::SchemaField::packed) {
     const auto count_integer_digits = [](const pb::SchemaField& number) {
@@ -114,6 +125,23 @@ std::vector<std::string> list_column_names(const pb::ParquetSummary& summary) {
   std::vector<std::string> names;
   for (const pb::ParquetSummary::Column& column : summary.columns()) names.push_back(column.name());
   return names;
+}
+
+// Appends a byte to the record for each nullable field, and names it unless a column has that name.
+void add_presence_bytes(pb::Schema& schema) {
+  std::unordered_set<std::string> names;
+  for (const pb::SchemaField& field : schema.fields()) names.insert(normalize_field_name(field.name()));
+  for (int index = 0, column_count = schema.fields_size(); index < column_count; ++index) {
+    if (!schema.fields(index).has_presence()) continue;
+    pb::SchemaField presence = make_inferred_field(pb::SchemaField::text, 1);
+    presence.set_name(schema.fields(index).name() + "_present");
+    presence.set_offset(schema.record_size());
+    presence.set_overlay(true);
+    schema.mutable_fields(index)->mutable_presence()->set_offset(presence.offset());
+    schema.set_record_size(presence.offset() + 1);
+    if (presence.name().size() <= kMaxFieldNameSize && !names.contains(normalize_field_name(presence.name())))
+      *schema.add_fields() = presence;
+  }
 }
 
 }  // namespace
@@ -203,6 +231,7 @@ pb::Schema derive_parquet_schema(const pb::ParquetSummary& summary) try {
     field.set_offset(schema.record_size());
     schema.set_record_size(field.offset() + field.length());
   }
+  add_presence_bytes(schema);
   validate_schema(schema);
   return schema;
 } catch (const InvalidInputError& error) {

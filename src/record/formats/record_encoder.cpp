@@ -15,14 +15,16 @@ RecordEncoder::RecordEncoder(const pb::Schema& schema)
     const TextEncoding* encoding = &get_field_encoding(schema, field);
     const FieldEncoder encoder(field, codes_.try_emplace(encoding, *encoding).first->second);
     fields_.push_back({encoder, field.offset(), field.length(), field.type(), is_numeric(field), has_blank_value(field),
-                       field.scale()});
+                       field.scale(), field.hex()});
+    if (field.presence().is_own()) fields_.back().presence_offset = field.presence().offset();
     names_.push_back(field.name());
     blank_record_.replace(field.offset(), field.length(), field.length(), encoder.get_padding());
     for (std::uint16_t& count : std::span(use_counts).subspan(field.offset(), field.length())) ++count;
   }
   has_overlaps_ = std::ranges::max(use_counts) > 1;
   for (const pb::SchemaField& field : schema.fields()) {
-    if (field.has_presence() && use_counts.at(field.presence().offset()) == 0) undetermined_name_ = field.name();
+    if (field.has_presence() && !field.presence().is_own() && use_counts.at(field.presence().offset()) == 0)
+      undetermined_name_ = field.name();
   }
 }
 

@@ -21,6 +21,14 @@ class RecordEncoder {
     bool is_numeric = false;
     bool has_blank_value = false;
     int scale = 0;
+    bool is_hex = false;
+    // Set if it has a presence byte of its own, which is blank in the blank record.
+    std::optional<std::uint32_t> presence_offset;
+
+    // Writes the bytes of an absent value over the padding.
+    void encode_absent_value(char* field) const {
+      if (is_numeric) std::memset(field, 0, length);
+    }
   };
 
   explicit RecordEncoder(const pb::Schema& schema);
@@ -31,6 +39,8 @@ class RecordEncoder {
   const std::vector<std::string>& get_names() const { return names_; }
   // Each field has its padding, and the other bytes are blanks.
   const std::string& get_blank_record() const { return blank_record_; }
+  // Marks `field`, which has a presence_offset, as present in `record`.
+  static void mark_present(const Field& field, char* record) { record[field.presence_offset.value_or(0)] = 'B'; }
   bool has_overlaps() const { return has_overlaps_; }
   // Throws InvalidInputError, whose message continues a sentence about a file, if no column would say whether a field
   // of a join is present.

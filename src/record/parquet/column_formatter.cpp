@@ -6,6 +6,7 @@
 #include "record/parquet/short_copy.h"
 #include "record/schema/field_values.h"
 #include "record/schema/schema_file.h"
+#include "util/hex.h"
 #include "util/utf8.h"
 
 namespace pipesort::record {
@@ -55,6 +56,8 @@ ColumnHeader choose_number_column(const pb::SchemaField& field) {
 }
 
 ColumnHeader choose_column(const pb::SchemaField& field) {
+  if (field.hex())
+    return {.type = ColumnType::kBytes, .value_size = 4, .storage = Storage::kVariableBytes, .max_level = 1};
   switch (field.type()) {
     case pb::SchemaField::text:
     case pb::SchemaField::ebcdic:
@@ -72,7 +75,7 @@ ColumnHeader choose_column(const pb::SchemaField& field) {
 // Parquet orders strings by their bytes in UTF-8, and does not order NaN.
 bool has_key_order(const pb::SchemaField& field, ColumnType type, const TextEncoding& encoding) {
   return type == ColumnType::kString ? field.type() == pb::SchemaField::text && encoding.is_utf8()
-                                     : type != ColumnType::kFloat;
+                                     : type != ColumnType::kFloat && !field.hex();
 }
 
 // Returns `number` times 10^scale, in two's complement.
@@ -146,7 +149,7 @@ ColumnParts ColumnFormatter::convert_column(const Column& column, Bytes records,
   const std::size_t row_count = records.size() / record_size;
   ColumnParts parts{.values = std::string(row_count * column.header.value_size, '\0')};
   if (column.header.max_level != 0) parts.levels.assign(row_count, 1);
-  if (field.type() == pb::SchemaField::text && column.encoding->is_utf8() && !field.has_presence() &&
+  if (field.type() == pb::SchemaField::text && column.encoding->is_utf8() && column.header.max_level == 0 &&
       try_copy_ascii(column, records, parts))
     return parts;
   char* output = parts.values.data();
@@ -160,8 +163,15 @@ ColumnParts ColumnFormatter::convert_column(const Column& column, Bytes records,
     const auto make_invalid_error = [&] {
       return InvalidKeyError(first_ordinal + index, describe_invalid_field(schema_, field, value));
     };
-    if (!is_present(field, &records[index * record_size])) {
+    if (!is_present(field, &records[index * record_size]) ||
+        (field.hex() && value.find_first_not_of(column.encoding->get_blank()) == std::string_view::npos)) {
       parts.levels[index] = 0;
+    } else if (field.hex()) {
+      const std::optional<std::string> bytes =
+          decode_hex(column.encoding->decode(column.encoding->trim_padding(value)));
+      if (!bytes)
+        throw InvalidKeyError(first_ordinal + index, fmt::format("has no hex digits in field {}", field.name()));
+      write_string(*bytes);
     } else if (column.header.type == ColumnType::kBytes) {
       output = copy_short(value, output);
     } else if (column.header.type == ColumnType::kFloat) {

@@ -28,7 +28,8 @@ bool has_several_spellings(const KeyField& field) {
 
 }  // namespace
 
-Aggregation::Aggregation(const pb::RecordFilter& message, const pb::Schema& schema, const KeyFieldMessages& key)
+Aggregation::Aggregation(const pb::RecordFilter& message, const pb::Schema& schema, const KeyFieldMessages& key,
+                         std::uint64_t max_record_count)
     : input_schema_(schema), input_key_(convert_key_fields(key)), has_count_(message.counts_records()) {
   if (!message.fields().empty())
     throw InvalidInputError("the totals have their own fields, so --fields does not apply");
@@ -36,10 +37,12 @@ Aggregation::Aggregation(const pb::RecordFilter& message, const pb::Schema& sche
     throw InvalidInputError("sum_count={} exceeds the limit of {}", message.sum_fields_size(), kMaxSumCount);
   output_schema_.set_encoding(schema.encoding());
   for (const pb::KeyField& field : key) add_key_field(schema, field);
+  copy_key_presence(schema, key);
   key_length_ = output_schema_.record_size();
   const auto make_factor = [this] { return Uint128{mix_bits(limb_factors_.size() + 1) | 1}; };
   for (const std::string& name : message.sum_fields()) {
-    const SumField& sum = sums_.emplace_back(schema, resolve_field(schema, name), output_schema_.record_size());
+    const SumField& sum =
+        sums_.emplace_back(schema, resolve_field(schema, name), output_schema_.record_size(), max_record_count);
     add_output_field(sum.get_output_field());
     limb_factors_.push_back(make_factor());
     if (sum.get_limb_count() > 1) limb_factors_.push_back(limb_factors_.back() * SumField::kLimbBase);
@@ -72,6 +75,19 @@ void Aggregation::add_key_field(const pb::Schema& schema, pb::KeyField field) {
   add_output_field(named_field != nullptr ? *named_field : resolve_field(schema, position));
   field.set_name(output_schema_.fields().rbegin()->name());
   *output_key_.Add() = std::move(field);
+}
+
+void Aggregation::copy_key_presence(const pb::Schema& schema, const KeyFieldMessages& key) {
+  for (int index = 0; index < key.size(); ++index) {
+    const pb::SchemaField* const field = find_named_field(schema, key[index]);
+    for (int other_index = 0; field != nullptr && field->has_presence() && other_index < key.size(); ++other_index) {
+      const std::uint32_t offset = field->presence().offset() - key[other_index].offset();
+      if (offset >= key[other_index].length()) continue;
+      pb::SchemaField::Presence& presence = *output_schema_.mutable_fields(index)->mutable_presence() =
+          field->presence();
+      presence.set_offset(output_key_[other_index].offset() + offset);
+    }
+  }
 }
 
 // A field whose name is taken, such as the sum of a key field or of an earlier count, gets a number.

@@ -22,8 +22,10 @@ class Aggregation {
     return !message.sum_fields().empty() || message.counts_records();
   }
 
-  // `schema` and the resolved `key` are the input's. Throws InvalidInputError.
-  Aggregation(const pb::RecordFilter& message, const pb::Schema& schema, const KeyFieldMessages& key);
+  // `schema` and the resolved `key` are the input's. A smaller `max_record_count` leaves more bytes to the count of a
+  // partial total: all that it needs, if that is below 2^32. Throws InvalidInputError.
+  Aggregation(const pb::RecordFilter& message, const pb::Schema& schema, const KeyFieldMessages& key,
+              std::uint64_t max_record_count = kMaxRecordCount);
 
   const pb::Schema& get_output_schema() const { return output_schema_; }
   const KeyFieldMessages& get_output_key() const { return output_key_; }
@@ -56,6 +58,8 @@ class Aggregation {
  private:
   void add_key_field(const pb::Schema& schema, pb::KeyField field);
   void add_output_field(pb::SchemaField field);
+  // Keeps the presence of each key field whose presence byte is part of the key.
+  void copy_key_presence(const pb::Schema& schema, const KeyFieldMessages& key);
   void read_partial_values(const std::byte* total, Limb* limbs) const;
 
   const pb::Schema input_schema_;

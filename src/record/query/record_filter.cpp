@@ -8,6 +8,7 @@
 #include "record/key_values.h"
 #include "record/record_copy.h"
 #include "record/record_crc.h"
+#include "record/schema/field_values.h"
 #include "record/schema/schema.h"
 #include "record/sort_key.h"
 #include "util/error.h"
@@ -31,6 +32,14 @@ void list_ordinals(std::span<const bool> is_kept, bool expected, std::uint64_t f
   ordinals.resize(end - ordinals.data());
 }
 
+std::string describe_absent_key(const pb::Schema& schema, const pb::SchemaField& field) {
+  const pb::SchemaField* const presence = find_byte_field(schema, field.presence().offset());
+  return fmt::format(
+      "has no value in the key field {0}, and would sort as 0; put --key {1} before it, or drop such records with "
+      "--where \"{0} IS VALID\"",
+      field.name(), presence != nullptr ? presence->name() : fmt::format("{}:1", field.presence().offset()));
+}
+
 }  // namespace
 
 FilterTally& FilterTally::operator+=(const FilterTally& other) {
@@ -48,7 +57,12 @@ void FilterTally::prove_conservation() const {
                    projected.record_count, dropped.record_count, input.record_count, input.format_checksum());
 }
 
-RecordFilter::RecordFilter(const pb::RecordFilter& message, const pb::Schema& schema, const KeyFieldMessages& key)
+bool RecordFilter::is_needed(const pb::RecordFilter& message, const pb::Schema& schema, const KeyFieldMessages& key) {
+  return is_needed(message) || !list_ambiguous_key_fields(schema, key).empty();
+}
+
+RecordFilter::RecordFilter(const pb::RecordFilter& message, const pb::Schema& schema, const KeyFieldMessages& key,
+                           std::uint64_t max_record_count)
     : input_record_size_(schema.record_size()),
       key_(key),
       checked_key_fields_(convert_key_fields(key)),
@@ -56,6 +70,8 @@ RecordFilter::RecordFilter(const pb::RecordFilter& message, const pb::Schema& sc
       parts_{{0, input_record_size_}} {
   for (const KeyField& field : checked_key_fields_) validate_key_field(field, input_record_size_);
   std::erase_if(checked_key_fields_, [](const KeyField& field) { return describe_valid_values(field.type).empty(); });
+  for (const pb::SchemaField& field : list_ambiguous_key_fields(schema, key))
+    required_key_fields_.emplace_back(field, describe_absent_key(schema, field));
   std::string_view option = "--where";
   try {
     if (message.has_condition()) condition_.emplace(schema, message.condition());
@@ -63,7 +79,7 @@ RecordFilter::RecordFilter(const pb::RecordFilter& message, const pb::Schema& sc
     if (!message.fields().empty()) add_output_fields(schema, message.fields());
     option = message.sum_fields().empty() ? "--count" : "--sum";
     if (Aggregation::is_needed(message))
-      output_schema_ = aggregation_.emplace(message, schema, key).get_output_schema();
+      output_schema_ = aggregation_.emplace(message, schema, key, max_record_count).get_output_schema();
   } catch (const InvalidInputError& error) {
     throw InvalidInputError("{}: {}", option, error.what());
   }
@@ -169,11 +185,13 @@ void RecordFilter::filter_batch(Bytes records, std::uint64_t first_ordinal, Filt
 }
 
 void RecordFilter::validate_kept_keys(Bytes records, std::uint64_t first_ordinal, const FilteredBatch& batch) const {
-  if (checked_key_fields_.empty()) return;
+  if (checked_key_fields_.empty() && required_key_fields_.empty()) return;
   for (const std::uint64_t ordinal : batch.ordinals) {
-    validate_keys(checked_key_fields_,
-                  records.subspan((ordinal - first_ordinal) * input_record_size_, input_record_size_),
-                  input_record_size_, ordinal);
+    const Bytes record = records.subspan((ordinal - first_ordinal) * input_record_size_, input_record_size_);
+    validate_keys(checked_key_fields_, record, input_record_size_, ordinal);
+    for (const auto& [field, description] : required_key_fields_) {
+      if (!is_present(field, record.data())) throw InvalidKeyError(ordinal, description);
+    }
   }
 }
 

@@ -46,14 +46,18 @@ class RecordFilter {
  public:
   // `schema` needs only a record size. `key` is that of the sort or the dataset, and has resolved names. Throws
   // InvalidInputError, whose message has no literal and no key.
-  RecordFilter(const pb::RecordFilter& message, const pb::Schema& schema, const KeyFieldMessages& key);
+  RecordFilter(const pb::RecordFilter& message, const pb::Schema& schema, const KeyFieldMessages& key,
+               std::uint64_t max_record_count = kMaxRecordCount);
   explicit RecordFilter(const pb::SortFilter& message)
-      : RecordFilter(message.options(), message.schema(), message.key()) {}
+      : RecordFilter(message.options(), message.schema(), message.key(),
+                     message.has_input_record_count() ? message.input_record_count() : kMaxRecordCount) {}
 
   // Returns whether `message` can change any input.
   static bool is_needed(const pb::RecordFilter& message) {
     return may_drop(message) || !message.fields().empty() || Aggregation::is_needed(message);
   }
+  // The same for a sort, whose keys it may have to check for absent values.
+  static bool is_needed(const pb::RecordFilter& message, const pb::Schema& schema, const KeyFieldMessages& key);
   static bool may_drop(const pb::RecordFilter& message) {
     return message.has_condition() || message.has_omitted_keys();
   }
@@ -77,7 +81,7 @@ class RecordFilter {
   // InvalidKeyError if the condition depends on an invalid value. With sums, tally->projected gets only the count.
   void filter_batch(Bytes records, std::uint64_t first_ordinal, FilteredBatch& output, FilterTally* tally) const;
 
-  // For a sort: throws InvalidKeyError for the first kept record of that batch with an invalid key.
+  // For a sort: throws InvalidKeyError for the first kept record of that batch with an invalid or absent key.
   void validate_kept_keys(Bytes records, std::uint64_t first_ordinal, const FilteredBatch& batch) const;
 
   // Call it after the last batch, and before the output is committed. Throws as OmittedKeys::check_matches() does.
@@ -103,6 +107,8 @@ class RecordFilter {
   const KeyFieldMessages key_;
   // Those that can have invalid values.
   std::vector<KeyField> checked_key_fields_;
+  // The key fields whose absent values would equal zero, each with the end of its error message.
+  std::vector<std::pair<pb::SchemaField, std::string>> required_key_fields_;
   pb::Schema output_schema_;
   std::optional<Condition> condition_;
   std::optional<OmittedKeys> omitted_keys_;

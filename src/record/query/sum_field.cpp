@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <cstring>
 
@@ -64,7 +65,8 @@ Limb load_limb(Bytes bytes) {
   return limb;
 }
 
-SumField::SumField(const pb::Schema& schema, const pb::SchemaField& field, std::uint32_t output_offset)
+SumField::SumField(const pb::Schema& schema, const pb::SchemaField& field, std::uint32_t output_offset,
+                   std::uint64_t max_record_count)
     : input_(field), output_(field) {
   if (!is_numeric(field) || is_float(get_key_field(field).type)) {
     throw InvalidInputError("field {} has type {}, but an exact sum needs an integer, packed, zoned or decimal field",
@@ -76,8 +78,9 @@ SumField::SumField(const pb::Schema& schema, const pb::SchemaField& field, std::
   const std::size_t sum_digit_count = digit_count_ + kCarryDigitCount;
   if (sum_digit_count > kMaxLimbDigitCount) limb_count_ = kMaxLimbCount;
   const auto top_digit_count = static_cast<double>(digit_count_ - (limb_count_ - 1) * kLowLimbDigitCount);
-  // With the sign, and the carries of as many records as there are ordinals.
-  top_limb_size_ = static_cast<std::size_t>(std::ceil((top_digit_count * std::log2(10) + 1) / 8)) + kOrdinalSize;
+  const std::size_t carry_size = std::min<std::size_t>((std::bit_width(max_record_count) + 7) / 8, kOrdinalSize);
+  // With the sign.
+  top_limb_size_ = static_cast<std::size_t>(std::ceil((top_digit_count * std::log2(10) + 1) / 8)) + carry_size;
   if (WordReader::can_read(schema, field)) word_reader_.emplace(schema, field);
   output_.set_offset(output_offset);
   output_.set_overlay(false);

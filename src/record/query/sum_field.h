@@ -22,8 +22,10 @@ class SumField {
   static constexpr std::size_t kMaxLimbCount = 2;
   static constexpr std::uint64_t kLimbBase = 1'000'000'000'000'000'000;
 
-  // Throws InvalidInputError unless `field` of `schema` has exact numbers.
-  SumField(const pb::Schema& schema, const pb::SchemaField& field, std::uint32_t output_offset);
+  // A partial total has room for the sum of `max_record_count` values. Throws InvalidInputError unless `field` of
+  // `schema` has exact numbers.
+  SumField(const pb::Schema& schema, const pb::SchemaField& field, std::uint32_t output_offset,
+           std::uint64_t max_record_count);
 
   const pb::SchemaField& get_output_field() const { return output_; }
   std::size_t get_limb_count() const { return limb_count_; }

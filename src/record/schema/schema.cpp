@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <functional>
 #include <set>
 #include <unordered_set>
 
@@ -51,14 +52,19 @@ void validate_scale(const pb::SchemaField& field) {
   }
 }
 
+std::string describe_presence(const pb::SchemaField::Presence& presence) {
+  if (presence.is_own()) return fmt::format(" with present_offset={}", presence.offset());
+  return fmt::format(" of the {} side with matched_offset={}", presence.is_right() ? "right" : "left",
+                     presence.offset());
+}
+
 std::string describe_field(const pb::SchemaField& field) {
-  return fmt::format(
-      "{} at {}:{}:{}{}{}{}{}", field.name(), field.offset(), field.length(), get_field_type_name(field.type()),
-      field.scale() == 0 ? "" : fmt::format(" with scale={}", field.scale()), field.overlay() ? " as an overlay" : "",
-      field.has_encoding() ? fmt::format(" with encoding {:?}", field.encoding()) : "",
-      field.has_presence() ? fmt::format(" of the {} side with matched_offset={}",
-                                         field.presence().is_right() ? "right" : "left", field.presence().offset())
-                           : "");
+  return fmt::format("{} at {}:{}:{}{}{}{}{}{}", field.name(), field.offset(), field.length(),
+                     get_field_type_name(field.type()), field.hex() ? " of hex digits" : "",
+                     field.scale() == 0 ? "" : fmt::format(" with scale={}", field.scale()),
+                     field.overlay() ? " as an overlay" : "",
+                     field.has_encoding() ? fmt::format(" with encoding {:?}", field.encoding()) : "",
+                     field.has_presence() ? describe_presence(field.presence()) : "");
 }
 
 // Returns an empty string if there is none.
@@ -100,6 +106,21 @@ const pb::SchemaField& get_field(const pb::Schema& schema, std::string_view name
   throw InvalidInputError("unknown field {:?}; the schema has {}{}", name,
                           fmt::join(std::span(names).first(std::min(names.size(), kMaxListedNameCount)), ", "),
                           names.size() > kMaxListedNameCount ? ", ..." : "");
+}
+
+// Readers of CSV and Parquet write the presence byte of a nullable field, which must not change another field.
+void require_separate_presence_bytes(const pb::Schema& schema) {
+  std::set<std::uint32_t> offsets;
+  for (const pb::SchemaField& field : schema.fields()) {
+    if (field.presence().is_own() && !field.overlay() && !offsets.insert(field.presence().offset()).second)
+      throw InvalidInputError("field {} has the present_offset={} of another", field.name(), field.presence().offset());
+  }
+  for (const pb::SchemaField& field : schema.fields()) {
+    const auto offset = offsets.lower_bound(field.offset());
+    if (field.overlay() || offset == offsets.end() || *offset >= field.offset() + field.length()) continue;
+    if (field.length() > 1 || field.type() != pb::SchemaField::text)
+      throw InvalidInputError("present_offset={} lies in field {}; expected a byte of its own", *offset, field.name());
+  }
 }
 
 bool has_same_position(const pb::SchemaField& field, const pb::KeyField& key_field) {
@@ -149,9 +170,13 @@ void validate_schema_field(const pb::SchemaField& field, std::size_t record_size
   validate_field(fmt::format("field {}", field.name()), get_key_field(field), record_size);
   validate_scale(field);
   if (field.has_encoding()) TextEncoding::get(field.encoding());
+  if (field.hex() && field.type() != pb::SchemaField::text) {
+    throw InvalidInputError("field {} has hex=true, which needs the type text instead of {}", field.name(),
+                            get_field_type_name(field.type()));
+  }
   if (field.presence().offset() >= record_size) {
-    throw InvalidInputError("field {} has matched_offset={}, but record_size={}", field.name(),
-                            field.presence().offset(), record_size);
+    throw InvalidInputError("field {} has {}_offset={}, but record_size={}", field.name(),
+                            field.presence().is_own() ? "present" : "matched", field.presence().offset(), record_size);
   }
 }
 
@@ -164,6 +189,7 @@ void validate_schema(const pb::Schema& schema) {
   if (const std::size_t size = schema.ByteSizeLong(); size > kMaxSchemaBytes) {
     throw InvalidInputError("the schema takes {} bytes, expected at most {}", size, kMaxSchemaBytes);
   }
+  require_separate_presence_bytes(schema);
   const TextEncoding& schema_encoding = TextEncoding::get(schema.encoding());
   std::unordered_set<std::string> names;
   std::uint64_t column_bytes = 0;
@@ -240,6 +266,13 @@ pb::SchemaField resolve_field(const pb::Schema& schema, std::string_view text) {
   }
 }
 
+const pb::SchemaField* find_byte_field(const pb::Schema& schema, std::uint32_t offset) {
+  const auto field = std::ranges::find_if(schema.fields(), [&](const pb::SchemaField& candidate) {
+    return candidate.offset() == offset && candidate.length() == 1;
+  });
+  return field == schema.fields().end() ? nullptr : &*field;
+}
+
 std::vector<pb::SchemaField> resolve_kept_fields(const pb::Schema& schema,
                                                  const google::protobuf::RepeatedPtrField<std::string>& names) {
   std::vector<pb::SchemaField> fields;
@@ -252,10 +285,8 @@ std::vector<pb::SchemaField> resolve_kept_fields(const pb::Schema& schema,
   for (const std::uint32_t offset : offsets) {
     const auto contains_byte = [&](const pb::SchemaField& field) { return offset - field.offset() < field.length(); };
     if (std::ranges::any_of(fields, contains_byte)) continue;
-    const auto named_field = std::ranges::find_if(
-        schema.fields(), [&](const pb::SchemaField& field) { return field.offset() == offset && field.length() == 1; });
-    fields.push_back(named_field != schema.fields().end() ? *named_field
-                                                          : resolve_field(schema, fmt::format("{}:1:bytes", offset)));
+    const pb::SchemaField* const named_field = find_byte_field(schema, offset);
+    fields.push_back(named_field != nullptr ? *named_field : resolve_field(schema, fmt::format("{}:1:bytes", offset)));
     fields.back().set_overlay(true);
   }
   return fields;
@@ -288,6 +319,20 @@ KeyFieldMessages resolve_key_names(const pb::Schema& schema, KeyFieldMessages ke
 const pb::SchemaField* find_named_field(const pb::Schema& schema, const pb::KeyField& key_field) {
   const pb::SchemaField* field = key_field.has_name() ? find_field(schema, key_field.name()) : nullptr;
   return field != nullptr && has_same_position(*field, key_field) ? field : nullptr;
+}
+
+std::vector<pb::SchemaField> list_ambiguous_key_fields(const pb::Schema& schema, const KeyFieldMessages& key) {
+  std::vector<pb::SchemaField> fields;
+  for (const pb::SchemaField& field : schema.fields()) {
+    if (!field.has_presence() || !is_numeric(field) || has_blank_value(field)) continue;
+    const auto has_presence_byte = [&](const pb::KeyField& key_field) {
+      return field.presence().offset() - key_field.offset() < key_field.length();
+    };
+    if (std::ranges::any_of(key, std::bind_front(has_same_position, std::cref(field))) &&
+        std::ranges::none_of(key, has_presence_byte))
+      fields.push_back(field);
+  }
+  return fields;
 }
 
 std::vector<SortField> list_sort_fields(const pb::Schema& schema, std::span<const KeyField> key) {

@@ -66,6 +66,9 @@ pb::SchemaField parse_field_position(std::string_view text);
 // Resolves a name or OFFSET:LENGTH[:TYPE]. The name of the latter is that text, with _ for each colon.
 pb::SchemaField resolve_field(const pb::Schema& schema, std::string_view text);
 
+// Returns a field that is the one byte at `offset`, or null.
+const pb::SchemaField* find_byte_field(const pb::Schema& schema, std::uint32_t offset);
+
 // Resolves the fields of --fields, none of which is an overlay then. If only a byte that they lack shows whether one of
 // them is present, that byte follows as an overlay.
 std::vector<pb::SchemaField> resolve_kept_fields(const pb::Schema& schema,
@@ -76,6 +79,10 @@ KeyFieldMessages resolve_key_names(const pb::Schema& schema, KeyFieldMessages ke
 
 // Returns the field of `schema` that the resolved `key_field` names, or null if it has none with these bytes and type.
 const pb::SchemaField* find_named_field(const pb::Schema& schema, const pb::KeyField& key_field);
+
+// Returns the binary numbers in the resolved `key` that can be absent, and whose presence byte it lacks. As keys, their
+// absent values would equal zero.
+std::vector<pb::SchemaField> list_ambiguous_key_fields(const pb::Schema& schema, const KeyFieldMessages& key);
 
 struct SortField {
   std::string name;

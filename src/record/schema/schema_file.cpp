@@ -46,6 +46,7 @@ pb::SchemaField parse_toml_field(const ConfigTable& table, std::size_t record_si
   field.set_type(parse_value(table, "type", [&] { return parse_field_type(type); }));
   field.set_scale(static_cast<int>(table.get_integer("scale", -kMaxScale, kMaxScale, 0)));
   field.set_overlay(table.get_bool("overlay", false));
+  field.set_hex(table.get_bool("hex", false));
   if (table.contains("encoding")) {
     const std::string encoding = table.get_string("encoding");
     field.set_encoding(parse_value(table, "encoding", [&] { return TextEncoding::get(encoding).get_name(); }));
@@ -55,6 +56,9 @@ pb::SchemaField parse_toml_field(const ConfigTable& table, std::size_t record_si
     if (side != "left" && side != "right") table.reject_value("side", "expected left or right");
     field.mutable_presence()->set_is_right(side == "right");
     field.mutable_presence()->set_offset(table.get_integer("matched_offset", 0, kMaxRecordSize - 1));
+  } else if (table.contains("present_offset")) {
+    field.mutable_presence()->set_is_own(true);
+    field.mutable_presence()->set_offset(table.get_integer("present_offset", 0, kMaxRecordSize - 1));
   }
   table.reject_unknown_keys();
   parse_value(table, "name", [&] { validate_schema_field(field, record_size); });
@@ -121,9 +125,12 @@ std::string format_schema(const pb::Schema& schema) {
                         field.offset(), field.length(), get_field_type_name(field.type()));
     if (field.scale() != 0) text += fmt::format("scale = {}\n", field.scale());
     if (field.overlay()) text += "overlay = true\n";
+    if (field.hex()) text += "hex = true\n";
     if (field.has_encoding())
       text += fmt::format("encoding = {}\n", quote_toml(field.encoding().empty() ? "utf-8" : field.encoding()));
-    if (field.has_presence()) {
+    if (field.presence().is_own()) {
+      text += fmt::format("present_offset = {}\n", field.presence().offset());
+    } else if (field.has_presence()) {
       text += fmt::format("side = \"{}\"\nmatched_offset = {}\n", field.presence().is_right() ? "right" : "left",
                           field.presence().offset());
     }

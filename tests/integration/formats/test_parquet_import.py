@@ -121,6 +121,20 @@ def test_nulls_of_a_join_survive_a_round_trip(cluster, tmp_path):
     assert "matched_offset" in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
 
 
+def test_derived_schema_with_hex_and_nullable_fields_reads_its_own_csv(cluster, tmp_path):
+    query = r"FROM (VALUES (1, 'a\x00'::BLOB, 'nan'::FLOAT), (2, NULL, NULL), (3, 'b'::BLOB, 0)) AS rows(id, data, x)"
+    cluster.run("put", "typed", write_duckdb_file(tmp_path / "typed.parquet", query))
+    (tmp_path / "schema.toml").write_bytes(cluster.run("schema", "typed").stdout)
+    cluster.run("get", "typed", tmp_path / "typed.csv")
+    assert (tmp_path / "typed.csv").read_text() == "id,data,x\n1,6100,nan\n2,,\n3,62,0\n"
+    cluster.run("put", "reloaded", tmp_path / "typed.csv", "--schema", tmp_path / "schema.toml")
+    assert cluster.get_bytes("reloaded") == cluster.get_bytes("typed")
+    refusal = cluster.run("sort", "typed", "by-x", "--key", "x", expected_exit_code=EXIT_INVALID_INPUT)
+    assert "put --key x_present before it" in refusal.stderr
+    cluster.run("sort", "typed", "by-x", "--key", "x_present", "--key", "x")
+    assert [row[0] for row in parse_csv(cluster.get_bytes("by-x", "--format", "csv"))] == ["id", "2", "3", "1"]
+
+
 def test_import_survives_a_lost_worker(start_cluster, feed, tmp_path):
     with MockStore() as store:
         cluster = start_cluster(nodes=5, failure_timeout="2s", **make_s3_options(store.endpoint, tmp_path))

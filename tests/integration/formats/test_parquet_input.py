@@ -23,7 +23,7 @@ ALL_TYPES_QUERY = """
 ALL_TYPES_CSV = """\
 id,flag,small,huge,single,wide,price,total,name,day,clock,moment,uuid,nested.x
 1,false,5,0,2,3,0.00,1.0000,,9999-12-31,00:00:00,0001-01-01 00:00:00,ffffffff-0000-0000-0000-000000000000,
-2,true,-128,18446744073709551615,0.1,-0.0000001,-0.05,-9999999999999999999999999999999999.9999,ü,1969-12-31,\
+2,true,-128,18446744073709551615,0.1,-1e-07,-0.05,-9999999999999999999999999999999999.9999,ü,1969-12-31,\
 23:59:59.5,1969-12-31 23:59:59.000001,00112233-4455-6677-8899-aabbccddeeff,7
 3,,,,,,,,,,,,,
 """
@@ -182,6 +182,27 @@ def test_schema_is_derived_from_the_columns(tmp_path):
     path = write_duckdb_file(tmp_path / "a.parquet", ALL_TYPES_QUERY)
     assert sort_to_rows(tmp_path, path) == parse_csv(ALL_TYPES_CSV.encode())
     assert [row[0] for row in sort_to_rows(tmp_path, path, key="price")] == ["id", "3", "2", "1"]
+
+
+def test_derived_schema_keeps_binary_values_and_nullable_floats(tmp_path):
+    query = r"""FROM (VALUES (1, '\xFF\x00'::BLOB, 'nan'::DOUBLE), (2, 'a '::BLOB, 1e300), (3, NULL, NULL),
+        (4, ''::BLOB, '-inf'::DOUBLE), (5, 'a'::BLOB, 0)) AS rows(id, data, score)"""
+    path = write_duckdb_file(tmp_path / "a.parquet", query)
+    expected_rows = [["1", "ff00", "nan"], ["2", "6120", "1e+300"], ["3", "", ""], ["4", "", "-inf"], ["5", "61", "0"]]
+    assert sort_to_rows(tmp_path, path)[1:] == expected_rows
+    for key, expected_ids in [("score", "34521"), ("score:desc", "31254"), ("data", "43521")]:
+        assert "".join(row[0] for row in sort_to_rows(tmp_path, path, key=key)[1:]) == expected_ids
+    assert [row[0] for row in sort_to_rows(tmp_path, path, "--where", "score = 0")[1:]] == ["5"]
+    run_pipesort("sort-file", path, tmp_path / "b.parquet", "--key", "id", "--where", "id > 0")
+    run_writer_program(
+        """
+        tables = [pq.read_table(path) for path in paths]
+        assert tables[0].schema.types == tables[1].schema.types
+        assert repr(tables[0].to_pylist()) == repr(tables[1].to_pylist())
+        """,
+        path,
+        tmp_path / "b.parquet",
+    )
 
 
 def test_derived_schema_holds_the_values_of_all_files(tmp_path):

@@ -73,7 +73,8 @@ TEST(AggregationTest, PartialTotalOfEachWidthHoldsTheLargestSumAndAHiddenCount) 
     pb::SortFilter message = make_sum_filter(1 + digit_count, "zoned");
     message.mutable_options()->set_counts_records(false);
     const RecordFilter filter(message);
-    const SumField sum(message.schema(), resolve_field(message.schema(), message.options().sum_fields(0)), 1);
+    const SumField sum(message.schema(), resolve_field(message.schema(), message.options().sum_fields(0)), 1,
+                       kMaxRecordCount);
     EXPECT_LE(sum.get_partial_size() + 2, sum.get_output_field().length()) << digit_count;
     FilterTally tally;
     std::string total = combine_records(filter, "k" + std::string(digit_count, '9'), kMiB, tally).at(0);
@@ -99,6 +100,27 @@ TEST(AggregationTest, ProofWithoutCountNoticesALostKeyWhoseSumIsZero) {
   EXPECT_NO_THROW(prove_totals(tally.projected.checksum, weights[0] + weights[1] + weights[2]));
   EXPECT_THROW(prove_totals(tally.projected.checksum, weights[0] + weights[1]), ProofError);
   EXPECT_THROW(prove_totals(tally.projected.checksum, weights[0] + weights[2]), ProofError);
+}
+
+TEST(AggregationTest, HiddenCountIsExactForInputsOfUpTo32BitsOfRecords) {
+  for (std::size_t digit_count = 1; digit_count <= kMaxSummandDigitCount; ++digit_count) {
+    pb::SortFilter message = make_sum_filter(1 + digit_count, "zoned");
+    message.mutable_options()->set_counts_records(false);
+    message.set_input_record_count(UINT32_MAX);
+    const RecordFilter filter(message);
+    for (const char digit : {'0', '9'}) {
+      FilterTally tally;
+      std::string total = combine_records(filter, "k" + std::string(digit_count, digit), kMiB, tally).at(0);
+      auto* const bytes = reinterpret_cast<std::byte*>(total.data());
+      for (int count = 1; count < 32; ++count) {
+        filter.get_aggregation()->add_totals(std::array<const std::byte*, 2>{bytes, bytes}, bytes);
+        std::string copy = total;
+        const Uint128 weight = finish_totals(filter, copy);
+        ASSERT_TRUE(weight == tally.projected.checksum << count) << digit_count;
+        ASSERT_TRUE(weight != 0) << "the loss of 2^" << count << " records would pass, digit_count=" << digit_count;
+      }
+    }
+  }
 }
 
 TEST(AggregationTest, LimbsOfDifferentSignsBorrowFromEachOther) {
