@@ -81,6 +81,11 @@ class SortKeyFormat {
     return assemble_window(record, ordinal, start);
   }
 
+  // Returns whether load_window() takes a single load of the key at `start`.
+  bool has_direct_window(std::size_t start) const {
+    return start + sizeof(Uint128) <= plain_prefix_size_ || (start == 0 && has_short_key_);
+  }
+
   Uint128 load_tagged_window(const std::byte* tagged_record, std::size_t start = 0) const {
     return load_window(tagged_record, load_ordinal(tagged_record + record_size_), start);
   }

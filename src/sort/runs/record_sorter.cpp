@@ -15,6 +15,8 @@ constexpr int kMaxWordSkippedBitCount = 36;
 constexpr int kMaxTextSkippedBitCount = 20;
 constexpr std::size_t kMaxComparisonSortCount = 4;
 constexpr std::size_t kPrefixSampleCount = 16;
+// Bounds the heap memory of the window loaders.
+constexpr std::size_t kMaxWindowLoaderDepth = 128;
 // In records. They cover the latency of a load from DRAM.
 constexpr std::size_t kKeyPrefetchDistance = 48;
 constexpr std::size_t kRecordPrefetchDistance = 32;
@@ -48,24 +50,40 @@ std::span<const std::byte*> RecordSorter::sort() {
   return sorted_records_;
 }
 
-inline Uint128 RecordSorter::load_window(std::uint64_t entry, std::size_t depth) const {
-  return format_.load_tagged_window(get_record(entry), depth);
+const record::WindowLoader* RecordSorter::find_window_loader(std::size_t depth) {
+  if (depth > kMaxWindowLoaderDepth || format_.has_direct_window(depth)) return nullptr;
+  const auto [entry, is_new] = window_loaders_.try_emplace(depth);
+  if (is_new) entry->second = record::WindowLoader::try_create(format_, depth);
+  return entry->second ? &*entry->second : nullptr;
 }
 
 void RecordSorter::sort_group(const Group& group) {
   if (group.entries.size() <= kMaxComparisonSortCount) return sort_by_comparison(group.entries);
+  if (const record::WindowLoader* loader = find_window_loader(group.depth))
+    return sort_windows(group, std::cref(*loader));
+  sort_windows(group, [this, depth = group.depth](const std::byte* record) {
+    return format_.load_tagged_window(record, depth);
+  });
+}
+
+template <typename LoadWindow>
+void RecordSorter::sort_windows(const Group& group, const LoadWindow& load_window) {
   // One pass over the records suffices when the sample has found the common prefix.
-  const int estimated_bit_count = std::min(estimate_common_bit_count(group), kWindowBitCount - 1);
-  const int common_bit_count = encode_entries(group, estimated_bit_count);
-  if (common_bit_count == kWindowBitCount) {
-    if (group.depth + sizeof(Uint128) >= format_.get_sort_key_size()) return check_distinct(group.entries);
-    pending_groups_.push_back({group.entries, std::max(group.depth + sizeof(Uint128), find_common_key_size(group))});
+  const int estimated_bit_count = std::min(estimate_common_bit_count(group, load_window), kWindowBitCount - 1);
+  Encoding encoding = encode_entries(group, estimated_bit_count, load_window);
+  const std::size_t next_depth = group.depth + sizeof(Uint128);
+  const bool is_last_window = next_depth >= format_.get_sort_key_size();
+  if (encoding.common_bit_count == kWindowBitCount) {
+    if (is_last_window) return check_distinct(group.entries);
+    const bool has_long_rest = next_depth + sizeof(Uint128) < format_.get_key_size();
+    pending_groups_.push_back({group.entries, std::max(next_depth, has_long_rest ? find_common_key_size(group) : 0)});
     return;
   }
-  if (common_bit_count != estimated_bit_count) encode_entries(group, common_bit_count);
+  if (encoding.common_bit_count != estimated_bit_count)
+    encoding = encode_entries(group, encoding.common_bit_count, load_window);
   static_assert(sizeof(const std::byte*) == sizeof(std::uint64_t));
   entry_sorter_.sort(group.entries, std::as_writable_bytes(std::span(sorted_records_)));
-  queue_ties(group);
+  queue_ties({group.entries, group.depth + (is_last_window ? 0 : encoding.tie_bit_count / 8)});
 }
 
 void RecordSorter::sort_by_comparison(std::span<std::uint64_t> entries) {
@@ -84,33 +102,35 @@ void RecordSorter::check_distinct(std::span<const std::uint64_t> sorted_entries)
                    record::load_ordinal(get_record(*repeated) + format_.get_record_size()));
 }
 
-int RecordSorter::estimate_common_bit_count(const Group& group) const {
-  const Uint128 reference = load_window(group.entries.back(), group.depth);
+template <typename LoadWindow>
+int RecordSorter::estimate_common_bit_count(const Group& group, const LoadWindow& load_window) const {
+  const Uint128 reference = load_window(get_record(group.entries.back()));
   const std::size_t stride = std::max<std::size_t>(group.entries.size() / kPrefixSampleCount, 2);
   Uint128 differing_bits = 0;
   for (std::size_t index = 0; index < group.entries.size(); index += stride) {
-    differing_bits |= load_window(group.entries[index], group.depth) ^ reference;
+    differing_bits |= load_window(get_record(group.entries[index])) ^ reference;
   }
   return record::count_leading_zeros(differing_bits);
 }
 
-// Stores the window bits after `skipped_bit_count` in the entries. Returns the length of the windows' common prefix.
-int RecordSorter::encode_entries(const Group& group, int skipped_bit_count) {
+// Stores the window bits after `skipped_bit_count` in the entries.
+template <typename LoadWindow>
+RecordSorter::Encoding RecordSorter::encode_entries(const Group& group, int skipped_bit_count,
+                                                    const LoadWindow& load_window) {
   const record::KeyField field = format_.get_fields().front();
   const std::size_t depth = group.depth;
   const bool may_be_text = field.get_plain_length() > depth + sizeof(std::uint64_t);
   const int max_skipped_bit_count = may_be_text ? kMaxTextSkippedBitCount : kMaxWordSkippedBitCount;
-  if (depth + sizeof(std::uint64_t) > field.get_word_length() || skipped_bit_count > max_skipped_bit_count) {
-    return encode_windows(group.entries, skipped_bit_count,
-                          [this, depth](const std::byte* record) { return format_.load_tagged_window(record, depth); });
-  }
+  if (depth + sizeof(std::uint64_t) > field.get_word_length() || skipped_bit_count > max_skipped_bit_count)
+    return encode_windows(group.entries, skipped_bit_count, load_window);
   // The first 8 bytes of the window have enough distinguishing bits, and take a fraction of the instructions.
   return encode_windows(group.entries, skipped_bit_count,
                         [=](const std::byte* record) { return field.load_word(record, depth); });
 }
 
 template <typename LoadWindow>
-int RecordSorter::encode_windows(std::span<std::uint64_t> entries, int skipped_bit_count, LoadWindow load_window) {
+RecordSorter::Encoding RecordSorter::encode_windows(std::span<std::uint64_t> entries, int skipped_bit_count,
+                                                    LoadWindow load_window) {
   // Local copies, which the stores to the entries cannot alias.
   const RecordPointers records = records_;
   const std::uint64_t index_mask = index_mask_;
@@ -127,7 +147,8 @@ int RecordSorter::encode_windows(std::span<std::uint64_t> entries, int skipped_b
     entries[index] =
         (static_cast<std::uint64_t>(window << skipped_bit_count >> kLowBitCount) & ~index_mask) | record_index;
   }
-  return record::count_leading_zeros(Uint128{differing_bits} << (64 - kLowBitCount));
+  return {.common_bit_count = record::count_leading_zeros(Uint128{differing_bits} << (64 - kLowBitCount)),
+          .tie_bit_count = std::min(skipped_bit_count + std::countl_zero(index_mask), 64 + kLowBitCount)};
 }
 
 std::size_t RecordSorter::find_common_key_size(const Group& group) const {

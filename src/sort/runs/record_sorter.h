@@ -1,10 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "record/sort_key.h"
+#include "record/window_loader.h"
 #include "sort/runs/entry_sorter.h"
 
 namespace pipesort::sort {
@@ -35,15 +38,28 @@ class RecordSorter {
     std::size_t depth = 0;
   };
 
+  // Both count from the start of a group's window.
+  struct Encoding {
+    // The prefix that all windows share.
+    int common_bit_count = 0;
+    // The prefix that the windows of entries that tie share, if no differing bit was skipped.
+    int tie_bit_count = 0;
+  };
+
   const std::byte* get_record(std::uint64_t entry) const { return records_[entry & index_mask_]; }
-  Uint128 load_window(std::uint64_t entry, std::size_t depth) const;
+  // Returns null if the format's own function is as fast at `depth`, or the only one that applies.
+  const record::WindowLoader* find_window_loader(std::size_t depth);
   void sort_group(const Group& group);
+  template <typename LoadWindow>
+  void sort_windows(const Group& group, const LoadWindow& load_window);
   void sort_by_comparison(std::span<std::uint64_t> entries);
   void check_distinct(std::span<const std::uint64_t> sorted_entries) const;
-  int estimate_common_bit_count(const Group& group) const;
-  int encode_entries(const Group& group, int skipped_bit_count);
   template <typename LoadWindow>
-  int encode_windows(std::span<std::uint64_t> entries, int skipped_bit_count, LoadWindow load_window);
+  int estimate_common_bit_count(const Group& group, const LoadWindow& load_window) const;
+  template <typename LoadWindow>
+  Encoding encode_entries(const Group& group, int skipped_bit_count, const LoadWindow& load_window);
+  template <typename LoadWindow>
+  Encoding encode_windows(std::span<std::uint64_t> entries, int skipped_bit_count, LoadWindow load_window);
   std::size_t find_common_key_size(const Group& group) const;
   void queue_ties(const Group& group);
 
@@ -54,6 +70,8 @@ class RecordSorter {
   // Serves as scratch memory until the entries are sorted.
   std::vector<const std::byte*> sorted_records_;
   std::vector<Group> pending_groups_;
+  // By depth.
+  std::map<std::size_t, std::optional<record::WindowLoader>> window_loaders_;
   // The low bits of an entry, which hold its index in records_.
   std::uint64_t index_mask_ = 0;
 };
