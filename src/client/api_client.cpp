@@ -31,7 +31,7 @@ ApiClient::~ApiClient() = default;
 
 void ApiClient::set_token(std::string token) { connection_->set_token(std::move(token)); }
 
-void ApiClient::enable_connection_reuse() { connection_->enable_connection_reuse(); }
+void ApiClient::set_connection_reuse(bool is_enabled) { connection_->set_connection_reuse(is_enabled); }
 
 void ApiClient::close_idle_connection() { connection_->close_idle_connection(); }
 

@@ -30,8 +30,8 @@ class ApiClient {
   void set_token(std::string token);
 
   // Lets a request use the connection of the previous one, which saves a TLS handshake. An idle connection occupies a
-  // thread of the coordinator, so the caller must then call close_idle_connection() several times per second.
-  void enable_connection_reuse();
+  // thread of the coordinator, so the caller must then call close_idle_connection() at least twice per second.
+  void set_connection_reuse(bool is_enabled);
   void close_idle_connection();
 
   // Generates job_id if it is empty, so that a retry attaches to the job instead of starting another.

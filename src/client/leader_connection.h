@@ -37,7 +37,7 @@ class LeaderConnection {
 
   // As in ApiClient.
   void set_token(std::string token);
-  void enable_connection_reuse() { reuses_connections_ = true; }
+  void set_connection_reuse(bool is_enabled) { reuses_connections_ = is_enabled; }
   void close_idle_connection();
 
  private:

@@ -11,6 +11,7 @@
 #include "record/content_hash.h"
 #include "record/formats/input_reader.h"
 #include "record/formats/parquet_inputs.h"
+#include "record/formats/read_ahead_source.h"
 #include "record/sort_key.h"
 #include "storage/copied_files.h"
 #include "storage/file_writer.h"
@@ -40,6 +41,10 @@ constexpr std::size_t kBuffersPerStream = 2;
 // bounds the memory for checksums.
 constexpr std::size_t kUnfinishedFilesPerStream = 4;
 constexpr std::uint64_t kMaxUnfinishedBytes = kUnfinishedFilesPerStream * kTransferMemoryBytes;
+
+// A stream is decoded this far ahead, which covers the allocation of a file. A chunk stays in the CPU cache.
+constexpr std::size_t kReadAheadBytes = 8 * kMiB;
+constexpr std::size_t kReadAheadChunkBytes = 128 * kKiB;
 
 // Large blocks save seeks. Small files cause those anyway, and with smaller blocks more of them are written at once.
 std::size_t choose_max_block_bytes(std::uint64_t file_bytes) {
@@ -157,7 +162,7 @@ class Uploader {
 
  private:
   struct Cursor {
-    record::InputReader reader;
+    record::ByteSource& reader;
     // Of the next record.
     std::uint64_t ordinal = 0;
     // Of the records so far, as in get_tally().
@@ -184,9 +189,9 @@ class Uploader {
     const auto upload_file = [&](std::size_t file_index, const std::stop_token& stream_stop) {
       const std::uint64_t offset = file_index * file_record_count * layout_.record_size;
       const std::size_t input_index = std::ranges::upper_bound(input_offsets, offset) - input_offsets.begin() - 1;
-      Cursor cursor{record::InputReader(std::span<const record::InputSource>(inputs_).subspan(input_index),
-                                        offset - input_offsets[input_index]),
-                    file_index * file_record_count};
+      record::InputReader reader(std::span<const record::InputSource>(inputs_).subspan(input_index),
+                                 offset - input_offsets[input_index]);
+      Cursor cursor{reader, file_index * file_record_count};
       const std::shared_ptr<BufferPool> pool = create_pool(kBuffersPerStream, stream_stop);
       std::unique_ptr<storage::FileWriter> writer = create_writer(files_[file_index]);
       try {
@@ -240,7 +245,14 @@ class Uploader {
 
   // A stream is read in order, but earlier files are still being written while later ones are read.
   void upload_sequentially(const std::stop_token& stop) {
-    Cursor cursor{record::InputReader(inputs_)};
+    record::InputReader reader(inputs_);
+    const std::size_t chunk_size = round_up(kReadAheadChunkBytes, layout_.record_size);
+    record::ReadAheadSource read_ahead(reader, chunk_size, kReadAheadBytes / chunk_size);
+    Cursor cursor{read_ahead};
+    // A TLS handshake for each allocation would take as long as the file's upload.
+    api_.set_connection_reuse(true);
+    const std::unique_ptr<ApiClient, void (*)(ApiClient*)> reuse_guard(
+        &api_, [](ApiClient* api) { api->set_connection_reuse(false); });
     const std::shared_ptr<BufferPool> pool = create_pool(stream_count_ * kBuffersPerStream, stop);
     while (true) {
       const std::uint64_t record_count = preferred_record_count_;
@@ -256,7 +268,7 @@ class Uploader {
       copy_records(cursor, *pool, remaining_count, *writer, stop);
       start_finish(files_.size() - 1, std::move(writer), stop);
     }
-    input_record_counts_ = cursor.reader.get_record_counts();
+    input_record_counts_ = reader.get_record_counts();
     validate_counts(listing_, input_record_counts_, expectation_);
     tallies_ = {cursor.tally};
     finish_oldest_files(/*max_unfinished_count=*/0, stop);
@@ -498,6 +510,7 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
     const auto keep_alive = [&](const std::stop_token& call_stop) {
       uploader.probe_omitted_workers();
       api.allocate_put_files(format_job_reference(status), {}, call_stop);
+      api.close_idle_connection();
     };
     run_with_keep_alive(upload, kKeepAliveInterval, keep_alive, stop);
     pb::PutCommitRequest commit = make_commit_request(uploader.get_tally());

@@ -285,7 +285,7 @@ void run_mount(ApiClient& api, net::Transport& transport, const MountOptions& op
   spawn_periodic("mount-leases", kTickInterval, [&] { tree.handle_tick(); });
   spawn_periodic("mount-signals", kTickInterval, [&] { state.requests.interrupt_terminated_callers(); });
   spawn_periodic("mount-reload", kTickInterval, [&] { credentials.reload_if_changed(); });
-  api.enable_connection_reuse();
+  api.set_connection_reuse(true);
   spawn_periodic("mount-idle", kMaxConnectionIdleTime, [&] { api.close_idle_connection(); });
   options.on_mounted();
   threads.join();

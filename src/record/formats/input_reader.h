@@ -11,7 +11,7 @@
 namespace pipesort::record {
 
 // Reads the records of consecutive inputs as one stream, with one descriptor open. Not thread-safe.
-class InputReader {
+class InputReader final : public ByteSource {
  public:
   // Starts `offset` bytes into the records of the first input, which must have a known size unless `offset` is 0.
   // `inputs` must outlive the reader.
@@ -20,7 +20,7 @@ class InputReader {
 
   // Fills `destination` and returns its size, or less at the end. Throws InvalidInputError if an input does not fit its
   // layout, IoError if a file has changed since the listing, and CancelledError.
-  std::size_t read(MutableBytes destination, const std::stop_token& stop);
+  std::size_t read(MutableBytes destination, const std::stop_token& stop) override;
 
   // Returns the number of records of each input that has been read to its end.
   const std::vector<std::uint64_t>& get_record_counts() const { return record_counts_; }
