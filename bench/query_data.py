@@ -26,11 +26,12 @@ def format_numbers(numbers: "numpy.typing.NDArray[numpy.int64]") -> "numpy.typin
     return numpy.frombuffer(digits.astype(numpy.uint8).tobytes(), "S16")
 
 
-def write_schema(path: Path) -> None:
-    lines = [f"record_size = {RECORD_TYPE.itemsize}"]
+def write_schema(path: Path, fields: dict[str, tuple[str, str]] = FIELDS) -> None:
+    """`fields` has the NumPy type and the schema's type of each field."""
+    lengths = [numpy.dtype(numpy_type).itemsize for numpy_type, _ in fields.values()]
+    lines = [f"record_size = {sum(lengths)}"]
     offset = 0
-    for name, (_, field_type) in FIELDS.items():
-        length = RECORD_TYPE[name].itemsize
+    for (name, (_, field_type)), length in zip(fields.items(), lengths):
         lines += ["[[fields]]", f'name = "{name}"', f"offset = {offset}", f"length = {length}"]
         lines.append(f'type = "{field_type}"')
         offset += length
