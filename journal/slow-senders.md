@@ -32,9 +32,26 @@ The gains are calculated from the table above. The simulation tests the logic.
 | Slower disks end a distribution round only at a price that includes its incomplete slices | A starved processor slows the emulated disks too, so that rule would have ended the round instead |
 | Disks that are slow together lose their buckets after 26 s instead of 5 | About 60 s for each such episode in a merge round |
 | The tail begins when a sixteenth of the members are sending, and up to four are relieved, with the sum of their rebuilds as the price | Up to 35 s |
+| The price of a takeover uses the planned rate, if some member has reached it | About 40 s in a later night of 40 TB. Two senders worked alone for 50 s, because the others' mean rate had decayed to 1.2 MB/s while they were idle |
 
 The delay applies to the mark and not only to the removal, because the next round avoids a marked worker, which loses its buckets.
 Links keep the old rule: a probe confirms them, and they rarely recover.
+
+The price of the incomplete slices is calculated for slices of consecutive records: 1.5% of a scan, and 4% during a rebuild.
+
+## What waiting costs
+
+Single verified runs of `bench/scenario_benchmark.py --input-mb 117 --memory-mb 90 --racks 2 --sort-options "--key 0:10 --exchange grouped"`,
+on 16 workers with emulated disks and links, `-O1`, at a load of 22 on 32 cores. The planner predicts 91 s.
+
+| `--fault slow-cpu:worker=5,cores=0.012` | Before (e9b9c269) | After (9d47d86b) |
+| --- | --- | --- |
+| From 12 to 22 s | 137.1 s, with a removal | 102.6 s, without one |
+| From 12 s to the end | 142.0 s, with a removal at 21 s | **174.3 s**, with a removal at 35 s |
+
+In the second case the others' disks stayed over 90% busy until 27 s, so the wait itself cost little. But the second distribution was
+no shorter, and the group of seven merged for 91 s instead of 71, with a third more seeks. Groups are chosen by default only for large clusters, where a
+member is a fiftieth of its group.
 
 ## Options that were not built
 

@@ -15,10 +15,10 @@ TEST(RoundChangeTest, DistributionRoundAlsoLosesItsIncompleteSlices) {
   const double change_seconds = estimate_seconds(0.5);
   plan.set_kind(pb::distribution_round);
   EXPECT_DOUBLE_EQ(estimate_seconds(0), change_seconds);
-  EXPECT_DOUBLE_EQ(estimate_seconds(0.5), change_seconds + 20);
+  EXPECT_DOUBLE_EQ(estimate_seconds(0.5), change_seconds + 15);
   plan.add_rebuilt_shares();
   EXPECT_DOUBLE_EQ(estimate_seconds(0.01), change_seconds + 10);
-  EXPECT_DOUBLE_EQ(estimate_seconds(0.5), change_seconds + 70);
+  EXPECT_DOUBLE_EQ(estimate_seconds(0.5), change_seconds + 40);
 }
 
 }  // namespace

@@ -9,8 +9,8 @@ namespace {
 
 // The part of the input that has been scanned of slices that are still incomplete. A rebuild has its sources scanned
 // out of order. See journal/slow-senders.md.
-constexpr double kOpenSliceFraction = 0.02;
-constexpr double kOpenSliceFractionWithRebuild = 0.07;
+constexpr double kOpenSliceFraction = 0.015;
+constexpr double kOpenSliceFractionWithRebuild = 0.04;
 
 }  // namespace
 

@@ -14,13 +14,15 @@ constexpr double kRescanFactor = 2;
 // The backlog lacks the chunks that a sender has begun to read, which are about this much work.
 constexpr double kBufferedSeconds = 1;
 
-RoundTail describe_distribution_tail(const plan::SortShape& shape, const RoundMembers& members,
-                                     double elapsed_seconds) {
+RoundTail describe_distribution_tail(const plan::SortShape& shape, const pb::RoundPlan& plan,
+                                     const RoundMembers& members, double elapsed_seconds) {
   RoundTail tail;
   double finished_count = 0;
+  double max_rate = 0;
   for (std::uint32_t index = 0; index < members.get_count(); ++index) {
     const pb::RoundProgress& progress = members.get_progress(index);
     const auto scanned_count = static_cast<double>(progress.scanned_record_count());
+    max_rate = std::max(max_rate, scanned_count / elapsed_seconds);
     if (progress.is_scan_complete()) {
       tail.typical_rate += scanned_count / elapsed_seconds;
       ++finished_count;
@@ -34,7 +36,10 @@ RoundTail describe_distribution_tail(const plan::SortShape& shape, const RoundMe
   const std::size_t max_sender_count = std::max(kMinTailSenderCount, members.get_count() / kTailSenderDivisor);
   if (tail.typical_rate == 0 || tail.members.size() > max_sender_count || 2 * finished_count <= members.get_count())
     return {};
-  tail.typical_rate /= finished_count;
+  // The finished members' mean includes their idle time, so the planned rate counts if some member has reached it.
+  const double planned_rate = static_cast<double>(shape.get_input_record_count()) / members.get_count() /
+                              std::max(1.0, plan.predicted_scan_seconds());
+  tail.typical_rate = std::max(tail.typical_rate / finished_count, std::min(planned_rate, max_rate));
   // All members share a rebuild, whereas a replica has one reader.
   const double time_factor =
       shape.input_column_count > 0 ? kRescanFactor * shape.input_column_count / finished_count : 1;
@@ -96,7 +101,7 @@ RoundTail describe_round_tail(const plan::SortShape& shape, const pb::RoundPlan&
                               double elapsed_seconds) {
   if (elapsed_seconds <= 0) return {};
   return plan.kind() == pb::merge_round ? describe_merge_tail(plan, members, elapsed_seconds)
-                                        : describe_distribution_tail(shape, members, elapsed_seconds);
+                                        : describe_distribution_tail(shape, plan, members, elapsed_seconds);
 }
 
 }  // namespace pipesort::coordinator
