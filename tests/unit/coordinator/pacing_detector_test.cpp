@@ -15,13 +15,13 @@ class PacingDetectorTest : public testing::Test {
   static constexpr double kHealthyRate = 100;
   static constexpr double kChangeSeconds = 13;
 
-  void form_groups(std::uint32_t group_count, std::uint32_t group_size, bool is_merge = true) {
+  void form_groups(std::uint32_t group_count, std::uint32_t group_size) {
     paces_.assign(group_count, 1);
     for (std::uint32_t index = 0; index < group_count * group_size; ++index) {
       members_.push_back({.member_index = index,
                           .group_index = index / group_size,
                           .cpu_busy_fraction = 0.3,
-                          .planned_record_count = is_merge ? kRoundSeconds * kHealthyRate : 0});
+                          .planned_record_count = kRoundSeconds * kHealthyRate});
     }
   }
 
@@ -124,16 +124,21 @@ TEST_F(PacingDetectorTest, SingleGroupIsComparedWithThePlan) {
   EXPECT_THAT(detector_.find_pacing_members(kChangeSeconds), ElementsAre(7));
 }
 
-TEST_F(PacingDetectorTest, DistributionNamesTheMemberOfAGroupThatWasSaturatedForMostOfIt) {
-  form_groups(2, 50, /*is_merge=*/false);
-  run_for(50);
-  saturate_member(3, 1);
-  run_for(50);
-  saturate_member(2, 1);
+TEST_F(PacingDetectorTest, MembersWithoutARangeDoNotHideSaturatedDisks) {
+  form_groups(4, 50);
+  for (PacedMember& member : members_) member.disk_busy_fraction = 0.96;
+  for (const std::uint32_t index : {50, 51}) members_[index] = {.member_index = index, .group_index = 1};
+  saturate_member(70, 0.8);
+  run_for(300);
+  EXPECT_THAT(detector_.find_pacing_members(0), IsEmpty());
+}
+
+TEST_F(PacingDetectorTest, SaturatedMemberIsNotChargedWhileItsGroupWaitsForALostOne) {
+  form_groups(4, 50);
   run_for(100);
-  saturate_member(60, 1);
-  run_for(100);
-  EXPECT_THAT(detector_.predict_pacing_members(), ElementsAre(3));
+  saturate_member(70, 0);
+  run_for(12);
+  EXPECT_THAT(detector_.find_pacing_members(0), IsEmpty());
 }
 
 }  // namespace

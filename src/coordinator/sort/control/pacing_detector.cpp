@@ -15,10 +15,8 @@ constexpr double kMinSaturatedCpuFactor = 2;
 constexpr double kGroupRateNoiseFraction = 0.03;
 // Less than this may be one pause.
 constexpr double kMinPacingLostSeconds = 2.5;
-constexpr double kMinSaturatedSeconds = 20;
-// On 400 machines, a group with a saturated member merged 10 to 20% slower, and most episodes of a distribution had
-// ended by then; see journal/pacing-members.md.
-constexpr double kExpectedPacingFraction = 0.04;
+// A slower group waits for a faulty member or disk, whatever the processors of the others do.
+constexpr double kMinPacedRateFraction = 0.5;
 
 // Each moved range costs seeks, so a group with this part of its members idle keeps the ranges of the others.
 constexpr double kMaxIdleMemberFraction = 0.06;
@@ -41,13 +39,11 @@ void PacingDetector::add_members(std::span<const PacedMember> members, double se
     Member& state = members_[member.member_index];
     const Group& group = groups_.at(member.group_index);
     state.group_index = member.group_index;
-    const bool is_saturated = member.cpu_busy_fraction >= min_busy_fraction;
-    if (is_saturated) state.saturated_seconds += elapsed_seconds;
-    const bool is_pacing =
-        is_saturated && reference_rate > 0 && member.output_record_count < member.planned_record_count;
+    const bool is_pacing = member.cpu_busy_fraction >= min_busy_fraction && reference_rate > 0 &&
+                           group.rate.get_rate() >= kMinPacedRateFraction * reference_rate &&
+                           member.output_record_count < member.planned_record_count;
     // A group can gain no more than the idle time of its disks.
-    const double pace =
-        is_pacing ? std::max(group.rate.get_rate() / reference_rate, group.disk_busy_sum / group.member_count) : 1;
+    const double pace = is_pacing ? std::max(group.rate.get_rate() / reference_rate, group.disk_busy_fraction) : 1;
     const double lost_fraction = is_pacing ? 1 - pace - kGroupRateNoiseFraction : 0;
     state.lost_seconds += elapsed_seconds * (lost_fraction - get_takeover_fraction(group.member_count));
     state.observed_seconds += elapsed_seconds;
@@ -57,15 +53,17 @@ void PacingDetector::add_members(std::span<const PacedMember> members, double se
 
 void PacingDetector::update_groups(std::span<const PacedMember> members, double elapsed_seconds) {
   std::map<std::uint32_t, Group> groups;
+  std::map<std::uint32_t, std::vector<double>> disk_busy_fractions;
   for (const PacedMember& member : members) {
     Group& group = groups[member.group_index];
     ++group.member_count;
     group.output_record_count += member.output_record_count;
     group.planned_record_count += member.planned_record_count;
-    group.disk_busy_sum += member.disk_busy_fraction;
+    disk_busy_fractions[member.group_index].push_back(member.disk_busy_fraction);
     group.idle_count += member.planned_record_count == 0 ? 1 : 0;
   }
   for (auto& [index, group] : groups) {
+    group.disk_busy_fraction = find_median(std::move(disk_busy_fractions.at(index)));
     const auto previous = groups_.find(index);
     if (previous == groups_.end()) continue;
     group.rate = previous->second.rate;
@@ -104,29 +102,16 @@ std::vector<std::uint32_t> PacingDetector::find_pacing_members(double change_sec
         member.lost_seconds >= change_seconds &&
         remaining_seconds * member.lost_seconds / member.observed_seconds >= get_min_gain_seconds(change_seconds);
   }
-  return is_change_faster ? select_slowest_members(indexes, &Member::lost_seconds) : std::vector<std::uint32_t>();
+  return is_change_faster ? select_slowest_members(indexes) : std::vector<std::uint32_t>();
 }
 
-std::vector<std::uint32_t> PacingDetector::predict_pacing_members() const {
-  std::vector<std::uint32_t> indexes;
-  for (const auto& [index, member] : members_) {
-    const auto group = groups_.find(member.group_index);
-    if (member.saturated_seconds < kMinSaturatedSeconds || group == groups_.end()) continue;
-    const double saturated_fraction = member.saturated_seconds / (check_seconds_ - start_seconds_);
-    if (kExpectedPacingFraction * saturated_fraction > get_takeover_fraction(group->second.member_count))
-      indexes.push_back(index);
-  }
-  return select_slowest_members(indexes, &Member::saturated_seconds);
-}
-
-std::vector<std::uint32_t> PacingDetector::select_slowest_members(std::span<const std::uint32_t> indexes,
-                                                                  double Member::*seconds) const {
+std::vector<std::uint32_t> PacingDetector::select_slowest_members(std::span<const std::uint32_t> indexes) const {
   // By group index.
   std::map<std::uint32_t, std::uint32_t> slowest_indexes;
   for (const std::uint32_t index : indexes) {
     const Member& member = members_.at(index);
     std::uint32_t& slowest_index = slowest_indexes.try_emplace(member.group_index, index).first->second;
-    if (member.*seconds > members_.at(slowest_index).*seconds) slowest_index = index;
+    if (member.lost_seconds > members_.at(slowest_index).lost_seconds) slowest_index = index;
   }
   std::vector<std::uint32_t> selected;
   selected.reserve(slowest_indexes.size());

@@ -16,7 +16,7 @@ struct PacedMember {
   double cpu_busy_fraction = 0;
   // The recent mean over its disks.
   double disk_busy_fraction = 0;
-  // Of this round. Both are zero in a distribution round.
+  // Of this round.
   double output_record_count = 0;
   double planned_record_count = 0;
 };
@@ -26,25 +26,21 @@ struct PacedMember {
 // no I/O. Not thread-safe.
 class PacingDetector {
  public:
-  // Call it on each tick of a round, at the time `seconds`, with the members that belong to a group.
-  // `planned_seconds` is the predicted time of a merge round.
+  // Call it on each tick of a merge round, at the time `seconds`. `planned_seconds` is the round's predicted time.
   void add_members(std::span<const PacedMember> members, double seconds, double planned_seconds);
 
-  // For a merge round. Returns nothing unless the gain justifies a change of rounds that costs `change_seconds`, and
-  // otherwise the member of each group that has delayed it the most. The indexes ascend.
+  // Returns nothing unless the gain justifies a change of rounds that costs `change_seconds`, and otherwise the member
+  // of each group that has delayed it the most. The indexes ascend.
   std::vector<std::uint32_t> find_pacing_members(double change_seconds) const;
-
-  // For a distribution round. Returns at most one member of each group: the one that has been saturated the longest,
-  // if that would delay the merge, which needs more CPU time. The indexes ascend.
-  std::vector<std::uint32_t> predict_pacing_members() const;
 
  private:
   struct Group {
     double member_count = 0;
     double output_record_count = 0;
     double planned_record_count = 0;
-    double disk_busy_sum = 0;
-    // Of a merge round: the members without a range.
+    // Of the median member.
+    double disk_busy_fraction = 0;
+    // The members without a range.
     double idle_count = 0;
     // Of the output, for each member.
     RateMeter rate;
@@ -52,7 +48,7 @@ class PacingDetector {
 
   struct Member {
     std::uint32_t group_index = 0;
-    double saturated_seconds = 0;
+
     // What its group has lost while it was saturated, less what the other members would need for its range, since that
     // difference was last zero.
     double lost_seconds = 0;
@@ -61,9 +57,8 @@ class PacingDetector {
 
   void update_groups(std::span<const PacedMember> members, double elapsed_seconds);
   double get_reference_rate(double planned_seconds) const;
-  // Returns the ascending indexes of those `indexes` that have the largest `seconds` of their groups.
-  std::vector<std::uint32_t> select_slowest_members(std::span<const std::uint32_t> indexes,
-                                                    double Member::*seconds) const;
+  // Returns the ascending indexes of those `indexes` that have the largest lost_seconds of their groups.
+  std::vector<std::uint32_t> select_slowest_members(std::span<const std::uint32_t> indexes) const;
 
   std::map<std::uint32_t, Group> groups_;
   // By member index.

@@ -29,23 +29,15 @@ std::vector<PacedMember> list_paced_members(const pb::RoundPlan& plan, const Rou
   for (int index = 0; index < plan.members_size(); ++index) {
     const auto worker = workers.find(members.get_name(index));
     if (!members.is_active(index) || !plan.members(index).has_group_index() || worker == workers.end()) continue;
-    const bool is_merge = plan.kind() == pb::merge_round;
     paced_members.push_back(
         {.member_index = static_cast<std::uint32_t>(index),
          .group_index = plan.members(index).group_index(),
          .cpu_busy_fraction = worker->second.load.get_means(WorkerLoad::kCpu).busy_fraction,
          .disk_busy_fraction = worker->second.load.get_disk_busy_fraction(),
          .output_record_count = static_cast<double>(members.get_progress(index).output_record_count()),
-         .planned_record_count = is_merge ? static_cast<double>(plan.reread().ranges(index).record_count()) : 0});
+         .planned_record_count = static_cast<double>(plan.reread().ranges(index).record_count())});
   }
   return paced_members;
-}
-
-bool is_scan_mostly_complete(const RoundMembers& members) {
-  std::uint32_t complete_count = 0;
-  for (std::uint32_t index = 0; index < members.get_count(); ++index)
-    complete_count += members.get_progress(index).is_scan_complete() ? 1 : 0;
-  return 2 * complete_count > members.get_count();
 }
 
 }  // namespace
@@ -99,14 +91,11 @@ bool RoundBalancer::check_disks(bool may_end_round) {
 
 // A merge round that ends anyway decides without the cost of a change.
 bool RoundBalancer::check_pacing(bool may_end_round) {
-  if (!pacing_detector_ || plan_.kind() == pb::direct_round || parameters_.partition_control.is_active()) return false;
+  if (!pacing_detector_ || plan_.kind() != pb::merge_round || parameters_.partition_control.is_active()) return false;
   pacing_detector_->add_members(list_paced_members(plan_, members_, context_.get_workers()), context_.get_seconds(),
                                 plan_.predicted_merge_seconds());
   std::vector<std::uint32_t> indexes;
-  if (plan_.kind() == pb::distribution_round) {
-    if (!is_scan_mostly_complete(members_)) return false;
-    indexes = pacing_detector_->predict_pacing_members();
-  } else if (plan_.is_truncated()) {
+  if (plan_.is_truncated()) {
     indexes = pacing_detector_->find_pacing_members(/*change_seconds=*/0);
   } else {
     indexes = pacing_detector_->find_pacing_members(plan::predict_round_change_seconds(members_.get_count()));
@@ -120,7 +109,7 @@ bool RoundBalancer::check_pacing(bool may_end_round) {
     context_.add_event("member_saturated", fmt::format("worker {} gets no further range: its processor is saturated",
                                                        members_.get_name(index)));
   }
-  return plan_.kind() == pb::merge_round;
+  return true;
 }
 
 bool RoundBalancer::check_tail() {
