@@ -26,15 +26,25 @@ busy during the distribution.
 ## The rule
 
 While a member's processor is saturated, it is charged with the time that its group loses against the fastest group, as far as
-its disks are idle, and less
-what the others would need for its range. The round ends once that has reached the cost of a change of rounds, if the rest
-of the round would lose twice as much again. In each group the member with the highest charge then loses its range, so one change serves several, until 6% of a group have none.
-A round that ends for another reason applies the charges for free, and so does the end of the distribution for one member of each
-group that was saturated for half of it.
+the median member's disks are idle, and less what the others would need for its range. The round ends once that has reached the
+cost of a change of rounds, if the rest of the round would lose twice as much again. In each group the member with the highest
+charge then loses its range, so one change serves several, until 6% of a group have none. A round that ends for another reason
+applies the charges for free. Nobody is charged while the group has less than half of the rate, because it then waits for a fault.
 
 **The first version did harm.** It had no condition on the disks, and took the range from every member that was saturated for a
 fifth of any distribution round. In the night of 100 TB it blamed 16 workers before the merge. Their moved ranges cost seeks on disks that were the
-limit already, which slowed the groups. For that it blamed further members, without any bound, and ended five merge rounds. The present rule has not run on 400 machines.
+limit already, which slowed the groups. For that it blamed further members, without any bound, and ended five merge rounds.
+
+## The rule against the recorded nights
+
+The present rule has not run on 400 machines. These figures come from the hosts' counters and the status of both nights.
+
+| Question | Answer | Consequence |
+| --- | --- | --- |
+| Does the distribution predict the merge? | At 100 TB, two machines were over 88% busy for most of the first distribution round, and for 40% of the second. None of the eight that were so busy in a merge round had been before. At 40 TB, one of the three that paced a group had been | The prediction is deleted. It cost a group 13 s for certain |
+| Would the rule have ended a round at 100 TB? | No. The median member's disks were at least 87% busy in all but one interval of 25 s within a round, and mostly 97%. The largest charge would have been about 6 s, where 12.5 are needed | The condition uses the median. The mean was as low as 84%, because of the members without a range |
+| Is the rule needed at all? | At 40 TB, episodes lasted 200 to 600 s, and three groups lost 10 to 20% with disks that were 77% busy | It stays. It acts after about 70 s of such an episode |
+| Whom did the lost machine's round blame? | Nine members, among them one in the group that stood still for 10 s | A group that stands still charges nobody |
 
 ## The gain
 

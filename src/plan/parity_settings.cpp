@@ -97,15 +97,23 @@ std::uint32_t count_parity_layouts(std::size_t member_count, std::size_t domain_
                                  count_affordable_segments(byte_count / member_count, unit_bytes));
 }
 
-void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan, std::uint32_t max_layout_count) {
+void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan, std::uint32_t max_layout_count,
+                            EarlierOutput earlier) {
   std::set<std::uint32_t> domain_indexes;
   for (const pb::ParityMember& member : plan.members()) domain_indexes.insert(member.domain_index());
   const std::uint64_t member_count = plan.members_size();
   const std::uint64_t byte_count = record_count * plan.record_size();
   const std::uint64_t unit_bytes = plan.unit_record_count() * plan.record_size();
+  if (earlier.record_count > 0) {
+    // Each layout ends with about 2.5 incomplete rows for each accumulator, however short it is.
+    const double fraction =
+        static_cast<double>(record_count) / static_cast<double>(record_count + earlier.record_count);
+    const double part_count = std::ceil(fraction * count_useful_layouts(member_count, domain_indexes.size()));
+    max_layout_count = std::clamp(static_cast<std::uint32_t>(part_count), 1U, max_layout_count);
+  }
   storage::assign_rings(
       std::min(max_layout_count, count_parity_layouts(member_count, domain_indexes.size(), byte_count, unit_bytes)),
-      plan);
+      plan, /*seed=*/earlier.record_count > 0 ? earlier.round_count : 0);
   std::uint64_t segment_count = plan.layout_count();
   if (segment_count == 1) {
     // With member_count - 1 segments, each disk of the others gets one of a lost member's files.

@@ -24,9 +24,16 @@ std::uint32_t count_useful_layouts(std::size_t member_count, std::size_t domain_
 std::uint32_t count_parity_layouts(std::size_t member_count, std::size_t domain_count, std::uint64_t byte_count,
                                    std::uint64_t unit_bytes);
 
-// Sets the segments, layouts and rings of a `plan` that has its members and sizes, for `record_count` records.
+// What earlier rounds have written of a dataset.
+struct EarlierOutput {
+  std::uint64_t record_count = 0;
+  std::uint32_t round_count = 0;
+};
+
+// Sets the segments, layouts and rings of a `plan` that has its members and sizes, for `record_count` records. After
+// `earlier` output, they get only their part of the dataset's layouts, and other rings than that output has.
 void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan,
-                            std::uint32_t max_layout_count = storage::kMaxLayoutCount);
+                            std::uint32_t max_layout_count = storage::kMaxLayoutCount, EarlierOutput earlier = {});
 
 // Returns the rows of an accumulator in a round. `spare_bytes` is memory that the round has no other use for.
 std::size_t choose_accumulator_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes,

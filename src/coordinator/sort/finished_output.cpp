@@ -21,13 +21,18 @@ std::vector<const pb::DataFile*> list_unreachable_files(const pb::FinishedRange&
   return files;
 }
 
+pb::Manifest make_manifest_without_parity(const pb::SortProgress& progress) {
+  pb::Manifest manifest;
+  for (const pb::FinishedRange& finished : progress.finished_ranges())
+    *manifest.add_partitions() = finished.partition();
+  return manifest;
+}
+
 }  // namespace
 
 pb::Manifest make_partial_manifest(const pb::SortProgress& progress) {
-  pb::Manifest manifest;
+  pb::Manifest manifest = make_manifest_without_parity(progress);
   manifest.mutable_header()->set_parity_unit_record_count(progress.parity_unit_record_count());
-  for (const pb::FinishedRange& finished : progress.finished_ranges())
-    *manifest.add_partitions() = finished.partition();
   *manifest.mutable_parity_groups() = progress.parity_groups();
   return manifest;
 }
@@ -57,8 +62,9 @@ bool is_range_unreachable(const pb::FinishedRange& finished, const WorkerMap& wo
 
 int remove_lost_partitions(const WorkerMap& workers, std::uint32_t record_size, pb::SortProgress& progress) {
   const int initial_count = progress.finished_ranges_size();
+  const auto is_unreachable = [&](const pb::FinishedRange& range) { return is_range_unreachable(range, workers); };
   // The files of a removed partition become erasures in the rows of others.
-  for (int removed_count = 1; removed_count > 0;) {
+  for (int removed_count = 1; removed_count > 0 && std::ranges::any_of(progress.finished_ranges(), is_unreachable);) {
     const auto manifest = std::make_shared<pb::Manifest>(make_partial_manifest(progress));
     manifest->mutable_header()->set_record_size(record_size);
     const storage::ParityIndex index(manifest);
@@ -133,7 +139,10 @@ std::uint64_t count_finished_records(const pb::SortProgress& progress) {
 
 std::map<std::string, WorkerOutput> list_worker_outputs(const pb::SortProgress& progress) {
   std::map<std::string, WorkerOutput> outputs;
-  const pb::Manifest manifest = make_partial_manifest(progress);
+  // A copy of the groups' columns would take most of a second for 400 workers.
+  pb::Manifest manifest = make_manifest_without_parity(progress);
+  for (const pb::ParityGroup& group : progress.parity_groups())
+    *manifest.add_parity_groups()->mutable_files() = group.files();
   for (const pb::DataFile* file : storage::list_stored_files(manifest)) {
     for (const pb::Replica& replica : file->replicas())
       outputs[replica.worker()].finished_file_ids.push_back(file->id());

@@ -33,8 +33,8 @@ const pb::ParityMember& get_member(const pb::ParityPlan& plan, std::uint32_t mem
 }
 
 // Keeps the members of a domain adjacent. Each layout has another order, so that an accumulator has different partners.
-void shuffle_domains(const pb::ParityPlan& plan, std::uint32_t layout_index, std::span<std::uint32_t> member_indexes) {
-  const std::uint64_t seed = mix_bits(layout_index + 1);
+void shuffle_domains(const pb::ParityPlan& plan, std::uint32_t layout_seed, std::span<std::uint32_t> member_indexes) {
+  const std::uint64_t seed = mix_bits(layout_seed + 1);
   std::ranges::sort(member_indexes, {}, [&](std::uint32_t index) {
     return std::pair(mix_bits(seed + get_member(plan, index).domain_index()), mix_bits(seed + index));
   });
@@ -120,11 +120,11 @@ Pools form_pools(const pb::ParityPlan& plan, std::span<const std::uint32_t> memb
   return pools;
 }
 
-std::vector<Ring> divide_members(const pb::ParityPlan& plan, std::uint32_t layout_index) {
+std::vector<Ring> divide_members(const pb::ParityPlan& plan, std::uint32_t layout_seed) {
   // The members of a domain are adjacent, so that they go to different rings.
   std::vector<std::uint32_t> member_indexes(plan.members_size());
   std::iota(member_indexes.begin(), member_indexes.end(), 0);
-  shuffle_domains(plan, layout_index, member_indexes);
+  shuffle_domains(plan, layout_seed, member_indexes);
   std::vector<Ring> rings;
   for (const auto& [pool_index, pool] : form_pools(plan, member_indexes)) {
     std::ranges::move(divide_pool(plan, pool), std::back_inserter(rings));
@@ -253,7 +253,7 @@ std::size_t count_affordable_rings(std::size_t member_count, std::size_t domain_
   return std::max(count_rings(member_count, domain_count), member_count / kMinWideRingSize);
 }
 
-void assign_rings(std::uint32_t layout_count, pb::ParityPlan& plan) {
+void assign_rings(std::uint32_t layout_count, pb::ParityPlan& plan, std::uint32_t seed) {
   plan.set_layout_count(layout_count);
   for (pb::ParityMember& member : *plan.mutable_members()) {
     member.clear_ring_indexes();
@@ -261,11 +261,12 @@ void assign_rings(std::uint32_t layout_count, pb::ParityPlan& plan) {
   }
   PairCounts pairs(plan.members_size());
   for (std::uint32_t layout_index = 0; layout_index < layout_count; ++layout_index) {
-    std::vector<Ring> rings = divide_members(plan, layout_index);
+    const std::uint32_t layout_seed = seed * kMaxLayoutCount + layout_index;
+    std::vector<Ring> rings = divide_members(plan, layout_seed);
     if (layout_index > 0) RingOptimizer(plan, pairs, rings).optimize_rings();
     for (std::uint32_t ring_index = 0; ring_index < rings.size(); ++ring_index) {
       pairs.add_ring(rings[ring_index]);
-      shuffle_domains(plan, layout_index, rings[ring_index]);
+      shuffle_domains(plan, layout_seed, rings[ring_index]);
       for (std::uint32_t position = 0; const std::uint32_t index : rings[ring_index]) {
         pb::ParityMember& member = *plan.mutable_members(static_cast<int>(index));
         member.add_ring_indexes(ring_index);

@@ -24,7 +24,7 @@ std::size_t count_affordable_rings(std::size_t member_count, std::size_t domain_
 // Sets the layout_count of `plan`, in [1, kMaxLayoutCount], and the ring_indexes of its members. A ring has one
 // rack_index, unless it is formed of what the racks have left over. The members of a failure domain are in different
 // rings where possible, and all other pairs share about equally many rings. The result depends only on the arguments.
-// Each layout after the first takes time quadratic in the number of members.
-void assign_rings(std::uint32_t layout_count, pb::ParityPlan& plan);
+// Each layout after the first takes time quadratic in the number of members. Each `seed` gives other layouts.
+void assign_rings(std::uint32_t layout_count, pb::ParityPlan& plan, std::uint32_t seed = 0);
 
 }  // namespace pipesort::storage

@@ -89,13 +89,18 @@ TEST(ParitySettingsTest, WorkerWithoutRoomForAAccumulatorStillSorts) {
   EXPECT_EQ(outcomes, std::set({false, true}));
 }
 
-// Returns the segment count and the layout count.
-std::pair<std::uint32_t, std::uint32_t> count_segments(int member_count, std::uint64_t member_megabytes) {
+pb::ParityPlan make_segmented_plan(int member_count, std::uint64_t member_megabytes, EarlierOutput earlier = {}) {
   pb::ParityPlan plan;
   plan.set_record_size(100);
   plan.set_unit_record_count(4096);
   for (int index = 0; index < member_count; ++index) plan.add_members()->set_domain_index(index);
-  choose_parity_segments(member_count * member_megabytes * 10'000, plan);
+  choose_parity_segments(member_count * member_megabytes * 10'000, plan, storage::kMaxLayoutCount, earlier);
+  return plan;
+}
+
+// Returns the segment count and the layout count.
+std::pair<std::uint32_t, std::uint32_t> count_segments(int member_count, std::uint64_t member_megabytes) {
+  const pb::ParityPlan plan = make_segmented_plan(member_count, member_megabytes);
   return {plan.segment_count(), plan.layout_count()};
 }
 
@@ -113,6 +118,25 @@ TEST(ParitySettingsTest, LayoutsAreLimitedByTheDataAndByTheFilesOfTheManifest) {
   EXPECT_EQ(count_segments(100, 1000), std::pair(32U, 32U));
   EXPECT_EQ(count_segments(400, 1000), std::pair(16U, 16U));
   EXPECT_EQ(count_segments(1000, 1000), std::pair(8U, 8U));
+}
+
+TEST(ParitySettingsTest, LaterRoundKeepsTheSegmentSizeOfTheDataset) {
+  const pb::ParityPlan first = make_segmented_plan(400, 6400);
+  const pb::ParityPlan later = make_segmented_plan(400, 1600, {.record_count = 400ULL * 4800 * 10'000});
+  EXPECT_EQ(later.layout_count(), 4);
+  EXPECT_EQ(later.segment_record_count(), first.segment_record_count());
+  EXPECT_EQ(make_segmented_plan(400, 0, {.record_count = 1000}).layout_count(), 1);
+}
+
+TEST(ParitySettingsTest, LaterRoundHasOtherRings) {
+  const pb::ParityPlan first = make_segmented_plan(400, 6400);
+  const pb::ParityPlan later = make_segmented_plan(400, 6400, {.record_count = 1000, .round_count = 2});
+  const auto is_ring_peer = [](const pb::ParityPlan& plan, int index) {
+    return plan.members(index).ring_indexes(0) == plan.members(0).ring_indexes(0);
+  };
+  int common_count = 0;
+  for (int index = 1; index < 400; ++index) common_count += is_ring_peer(first, index) && is_ring_peer(later, index);
+  EXPECT_LE(common_count, 3);
 }
 
 }  // namespace

@@ -27,10 +27,13 @@ PendingUnits list_units_without_parity(const SortParameters& parameters, const p
                                        const WorkerMap& workers) {
   const auto finished = std::make_shared<pb::Manifest>(make_partial_manifest(progress));
   finished->mutable_header()->set_record_size(parameters.shape.record_size);
-  const pb::Manifest manifest = remove_lost_columns(storage::ParityIndex(finished), workers);
-  const ParityCoverage coverage(manifest, workers, storage::kMaxParityCount, /*covers_racks=*/false,
+  // The index and the copy take about a second for 400 workers, during which all of them are idle.
+  const auto is_unreachable = [&](const pb::FinishedRange& range) { return is_range_unreachable(range, workers); };
+  if (std::ranges::any_of(progress.finished_ranges(), is_unreachable))
+    *finished = remove_lost_columns(storage::ParityIndex(finished), workers);
+  const ParityCoverage coverage(*finished, workers, storage::kMaxParityCount, /*covers_racks=*/false,
                                 DrainPolicy::kKeep);
-  return list_pending_units(manifest, coverage, workers);
+  return list_pending_units(*finished, coverage, workers);
 }
 
 // The units of a disk that may hang would keep the round from ending.

@@ -36,8 +36,9 @@ void RoundParity::plan_parity(const plan::SortShape& shape, pb::RoundSpec& spec)
   plan.set_dataset_id(spec.output_dataset_id());
   plan.set_record_size(shape.record_size);
   plan.set_unit_record_count(progress_.parity_unit_record_count());
-  plan::choose_parity_segments(shape.record_count - std::min(shape.record_count, count_finished_records(progress_)),
-                               plan);
+  const std::uint64_t finished_count = std::min(shape.record_count, count_finished_records(progress_));
+  plan::choose_parity_segments(shape.record_count - finished_count, plan, storage::kMaxLayoutCount,
+                               {.record_count = finished_count, .round_count = progress_.round_count()});
   progress_.mutable_round()->set_has_open_parity(true);
 }
 
