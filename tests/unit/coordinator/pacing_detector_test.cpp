@@ -133,6 +133,14 @@ TEST_F(PacingDetectorTest, MembersWithoutARangeDoNotHideSaturatedDisks) {
   EXPECT_THAT(detector_.find_pacing_members(0), IsEmpty());
 }
 
+TEST_F(PacingDetectorTest, SeverelyStarvedMemberLosesItsRangeSoon) {
+  form_groups(4, 50);
+  run_for(100);
+  saturate_member(70, 0.25);
+  run_for(25);
+  EXPECT_THAT(detector_.find_pacing_members(kChangeSeconds), ElementsAre(70));
+}
+
 TEST_F(PacingDetectorTest, SaturatedMemberIsNotChargedWhileItsGroupWaitsForALostOne) {
   form_groups(4, 50);
   run_for(100);
