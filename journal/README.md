@@ -197,6 +197,7 @@ called the accumulator.
 - [last-seconds](last-seconds.md): Where the time beyond the disks' work goes on 400 machines.
 - [night-on-400-machines](night-on-400-machines.md): The pilot, the healthy night, and two ordinary nights that did not finish.
 - [pacing-members](pacing-members.md): A member with a saturated processor loses its range, and stays a holder.
+- [merge-on-400-machines](merge-on-400-machines.md): The disks limit the merge there, and what moved ranges, layouts and the coordinator add.
 - [grouped-nights-on-400-machines](grouped-nights-on-400-machines.md): The nights with merge groups: the question of each, its table, and what it changed.
 - [saturated-uplinks](saturated-uplinks.md): That night on 200 local workers behind real queues, and why healthy links were blamed.
 - [uneven-input](uneven-input.md): The tail of a first pass on healthy disks with extra input, and how much of it the benchmark had caused.

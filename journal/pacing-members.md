@@ -29,7 +29,7 @@ While a member's processor is saturated, it is charged with the time that its gr
 the median member's disks are idle, and less what the others would need for its range. The round ends once that has reached the
 cost of a change of rounds, if the rest of the round would lose twice as much again. In each group the member with the highest
 charge then loses its range, so one change serves several, until 6% of a group have none. A round that ends for another reason
-applies the charges for free. Nobody is charged while the group has less than 15% of the rate, because it then waits for a fault.
+applies the charges at the price of one moved range's seeks, 5 s. Nobody is charged while the group has less than 15% of the rate, because it then waits for a fault.
 
 **The first version did harm.** It had no condition on the disks, and took the range from every member that was saturated for a
 fifth of any distribution round. In the night of 100 TB it blamed 16 workers before the merge. Their moved ranges cost seeks on disks that were the

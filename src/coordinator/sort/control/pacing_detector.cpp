@@ -13,8 +13,8 @@ constexpr double kMinSaturatedCpuFraction = 0.8;
 constexpr double kMinSaturatedCpuFactor = 2;
 // The fastest group is this much faster than another one without any slow member.
 constexpr double kGroupRateNoiseFraction = 0.03;
-// Less than this may be one pause, or noise in the rate of the fastest group.
-constexpr double kMinPacingLostSeconds = 5;
+// Less than this may be one pause.
+constexpr double kMinPacingLostSeconds = 2.5;
 // A slower group waits for a faulty member or disk, whatever the processors of the others do.
 constexpr double kMinPacedRateFraction = 0.15;
 

@@ -16,6 +16,8 @@ constexpr std::uint32_t kMaxBalancedRoundCount = 8;
 constexpr std::uint32_t kMaxMildlyBalancedRoundCount = 3;
 // A truncated round does not wait for the merges of the last quarter of a group.
 constexpr std::uint32_t kLastMergesDivisor = 4;
+// What the seeks for one moved range cost its group; see journal/merge-on-400-machines.md.
+constexpr double kRangeMoveSeconds = 5;
 
 struct GroupMerges {
   std::uint32_t member_count = 0;
@@ -89,14 +91,14 @@ bool RoundBalancer::check_disks(bool may_end_round) {
   return true;
 }
 
-// A merge round that ends anyway decides without the cost of a change.
+// In a merge round that ends anyway, only the moved range has a cost.
 bool RoundBalancer::check_pacing(bool may_end_round) {
   if (!pacing_detector_ || plan_.kind() != pb::merge_round || parameters_.partition_control.is_active()) return false;
   pacing_detector_->add_members(list_paced_members(plan_, members_, context_.get_workers()), context_.get_seconds(),
                                 plan_.predicted_merge_seconds());
   std::vector<std::uint32_t> indexes;
   if (plan_.is_truncated()) {
-    indexes = pacing_detector_->find_pacing_members(/*change_seconds=*/0);
+    indexes = pacing_detector_->find_pacing_members(kRangeMoveSeconds);
   } else {
     indexes = pacing_detector_->find_pacing_members(plan::predict_round_change_seconds(members_.get_count()));
     if (!may_end_round || indexes.empty()) return false;
