@@ -47,7 +47,24 @@ more on 32 cores, where CSV was parsed at 240 to 300 MB/s instead of 400 to 570.
 | Reused memory, batches of 128 KiB on one thread, and inline copies of short values, measured together | 78 to 98. The helper's share in the kernel fell from 17% to 5% of the profile |
 | The same without dictionaries | 98 against 98 in a simultaneous run, so they stay |
 
-The target is missed. Four fifths of the time are in the helper: Snappy 16%, and about 40% in Arrow's dictionaries and statistics of
-strings, which call `memcmp` for each value. Arrow's column writer takes no statistics from outside, so the next step would be to encode
-the pages in pipesort, where the fixed width of the fields makes both cheap, and to leave only the footer to Arrow. A single file gained three
-times from eight threads in one run, and nothing in another, so these figures need a quiet machine.
+Four fifths of the time were then in the helper: Snappy 16%, and about 40% in Arrow's dictionaries and statistics of strings, which call
+`memcmp` for each value. Arrow's column writer takes no statistics from outside.
+
+### Own pages
+
+Encoding the pages in pipesort would need Snappy, Thrift and a second path for whole rows. But Arrow's `PageWriter` and its builders of the
+metadata are public, so the helper now encodes values, levels and dictionaries itself, and leaves headers, checksums, the page index and the footer to Arrow.
+
+- A value of up to 8 bytes is its own key in the dictionary, without `memcmp`.
+- Only the first occurrence of a dictionary value in a page reaches the statistics. Plain strings are compared by their first 8 bytes, and
+  Arrow gets the two bounds of each batch, so it still decides about NaN, signs and decimals.
+
+| State, with a load of 25 to 50 | MB/s for each CPU second, and the old helper at the same time |
+| --- | --- |
+| Own pages alone | 140 against 101 |
+| Also integers and packed numbers read as words, two copies of each batch less, and no dictionary in 7 of 8 row groups for a column that has filled it with distinct values, measured together | 186 against 117; then 186, 195 and 169 against 103, 103 and 107 |
+
+The file is 1% smaller, and the helper's peak memory fell from 54 to 46 MB. With zstd, the helper alone takes 2.0 instead of 3.5 s for 400 MB.
+
+The target is still missed. Snappy is now 27% of the profile, and the kernel 30%, mostly for the two pipes. The guess was that Snappy gains little on the columns
+of digits, and could be skipped. It halves them, so it stays. A shared buffer instead of the pipes was not tried.

@@ -2,15 +2,20 @@
 
 #include <arrow/memory_pool.h>
 #include <arrow/util/key_value_metadata.h>
-#include <parquet/column_writer.h>
 #include <parquet/file_writer.h>
+#include <parquet/page_index.h>
 
+#include "parquet_helper/chunk_writer.h"
 #include "parquet_helper/file_description.h"
 #include "parquet_helper/heap_pool.h"
+#include "parquet_helper/value_encoding.h"
 
 namespace pipesort::parquet_helper {
 namespace {
 
+constexpr std::string_view kFileMagic = "PAR1";
+// A column whose dictionary was useless tries again in each row group whose index is a multiple of this.
+constexpr std::size_t kDictionaryRetryInterval = 8;
 // The open pages and the dictionaries of all columns take about this much each.
 constexpr std::int64_t kPageBytes = 4 << 20;
 constexpr std::int64_t kMinPageBytesPerColumn = 1 << 10;
@@ -55,63 +60,89 @@ std::shared_ptr<parquet::WriterProperties> make_properties(const FileHeader& hea
   builder.set_sorting_columns(std::move(sorting_columns))
       ->data_pagesize(page_bytes)
       ->dictionary_pagesize_limit(page_bytes / 4)
-      ->enable_page_checksum()
-      ->memory_pool(&get_heap_pool())
-      ->compression(parquet::Compression::SNAPPY);
+      ->compression(parquet::Compression::SNAPPY)
+      ->codec_options(std::make_shared<parquet::CodecOptions>());
   if (header.codec == Codec::kGzip) builder.compression(parquet::Compression::GZIP)->compression_level(1);
   if (header.codec == Codec::kZstd) builder.compression(parquet::Compression::ZSTD)->compression_level(1);
   return builder.build();
 }
 
-template <typename Writer>
-void write_values(const ColumnView& view, const void* values, parquet::ColumnWriter& writer) {
-  static_cast<Writer&>(writer).WriteBatch(static_cast<std::int64_t>(view.row_count), view.levels.data(), nullptr,
-                                          static_cast<const typename Writer::T*>(values));
-}
-
-void write_column(const ColumnHeader& column, const ColumnView& view, parquet::ColumnWriter& writer) {
-  const std::size_t value_count = view.values.size() / column.value_size;
-  switch (writer.type()) {
-    case parquet::Type::BOOLEAN:
-      return write_values<parquet::BoolWriter>(view, view.values.data(), writer);
-    case parquet::Type::INT32:
-      return write_values<parquet::Int32Writer>(view, view.values.data(), writer);
-    case parquet::Type::INT64:
-      return write_values<parquet::Int64Writer>(view, view.values.data(), writer);
-    case parquet::Type::INT96:
-      return write_values<parquet::Int96Writer>(view, view.values.data(), writer);
-    case parquet::Type::FLOAT:
-      return write_values<parquet::FloatWriter>(view, view.values.data(), writer);
-    case parquet::Type::DOUBLE:
-      return write_values<parquet::DoubleWriter>(view, view.values.data(), writer);
-    case parquet::Type::FIXED_LEN_BYTE_ARRAY: {
-      std::vector<parquet::FixedLenByteArray> values(value_count);
-      for (std::size_t index = 0; index < values.size(); ++index)
-        values[index].ptr = reinterpret_cast<const std::uint8_t*>(&view.values[index * column.value_size]);
-      return write_values<parquet::FixedLenByteArrayWriter>(view, values.data(), writer);
-    }
-    default: {
-      thread_local std::vector<parquet::ByteArray> values;
-      values.resize(std::max(values.size(), value_count));
-      const auto* characters = reinterpret_cast<const std::uint8_t*>(view.characters.data());
-      const auto* sizes = reinterpret_cast<const std::uint32_t*>(view.values.data());
-      for (parquet::ByteArray& value : std::span(values).first(value_count)) {
-        value = {*sizes++, characters};
-        characters += value.len;
-      }
-      return write_values<parquet::ByteArrayWriter>(view, values.data(), writer);
-    }
+// Writes the row groups, the page index and the footer. Not thread-safe.
+class FileWriter {
+ public:
+  FileWriter(std::vector<ColumnHeader> columns, const parquet::schema::NodePtr& schema,
+             std::shared_ptr<parquet::WriterProperties> properties, std::size_t thread_count,
+             std::shared_ptr<arrow::io::OutputStream> output)
+      : columns_(std::move(columns)),
+        properties_(std::move(properties)),
+        thread_count_(thread_count),
+        output_(std::move(output)),
+        uses_dictionary_(columns_.size(), true) {
+    schema_.Init(schema);
+    metadata_ = parquet::FileMetaDataBuilder::Make(&schema_, properties_);
+    page_index_ = parquet::PageIndexBuilder::Make(&schema_);
+    PARQUET_THROW_NOT_OK(output_->Write(kFileMagic));
   }
-}
 
-void write_batch(std::span<const ColumnHeader> columns, std::size_t row_count, PartReader batch,
-                 std::size_t thread_count, parquet::RowGroupWriter& row_group) {
-  std::vector<ColumnView> views;
-  for (const ColumnHeader& column : columns) views.push_back(batch.take_column(column, row_count));
-  process_columns(columns.size(), thread_count, [&](std::size_t index) {
-    write_column(columns[index], views[index], *row_group.column(static_cast<int>(index)));
-  });
-}
+  void add_batch(const BatchHeader& header, PartReader batch) {
+    // Arrow reads this list when a row group is finished, but has no function that changes it.
+    auto& sorting_columns = const_cast<std::vector<parquet::SortingColumn>&>(properties_->sorting_columns());
+    if (header.sort_column_count < sorting_columns.size()) sorting_columns.resize(header.sort_column_count);
+    std::vector<ColumnView> views;
+    for (const ColumnHeader& column : columns_) views.push_back(batch.take_column(column, header.row_count));
+    for (std::size_t index = chunks_.size(); index < columns_.size(); ++index) {
+      chunks_.push_back(ChunkWriter::create(columns_[index], *schema_.Column(static_cast<int>(index)), *properties_,
+                                            uses_dictionary_[index]));
+    }
+    process_columns(columns_.size(), thread_count_, [&](std::size_t index) { chunks_[index]->add_rows(views[index]); });
+    row_count_ += header.row_count;
+  }
+
+  void finish_row_group() {
+    process_columns(chunks_.size(), thread_count_, [&](std::size_t index) { chunks_[index]->finish_page(); });
+    parquet::RowGroupMetaDataBuilder& row_group = *metadata_->AppendRowGroup();
+    page_index_->AppendRowGroup();
+    const parquet::ColumnProperties& defaults = properties_->default_column_properties();
+    const bool retries_dictionaries = ++row_group_count_ % kDictionaryRetryInterval == 0;
+    std::int64_t size = 0;
+    for (int index = 0; index < std::ssize(chunks_); ++index) {
+      parquet::ColumnChunkMetaDataBuilder& chunk = *row_group.NextColumnChunk();
+      const std::unique_ptr<parquet::PageWriter> writer = parquet::PageWriter::Open(
+          output_, defaults.compression(), &chunk, /*row_group_ordinal=*/-1, /*column_chunk_ordinal=*/-1,
+          &get_heap_pool(), /*buffered_row_group=*/false, /*header_encryptor=*/nullptr, /*data_encryptor=*/nullptr,
+          /*page_write_checksum_enabled=*/true, page_index_->GetColumnIndexBuilder(index),
+          page_index_->GetOffsetIndexBuilder(index), *defaults.codec_options());
+      uses_dictionary_[index] = retries_dictionaries || chunks_[index]->has_useful_dictionary();
+      size += chunks_[index]->write_pages(*writer, chunk);
+    }
+    row_group.set_num_rows(std::exchange(row_count_, 0));
+    row_group.Finish(size);
+    chunks_.clear();
+  }
+
+  void finish_file(const std::shared_ptr<const arrow::KeyValueMetadata>& key_values) {
+    page_index_->Finish();
+    const parquet::PageIndexBuilder::WriteResult indexes = page_index_->WriteTo(output_.get());
+    metadata_->SetIndexLocations(parquet::IndexKind::kColumnIndex, indexes.column_index_locations);
+    metadata_->SetIndexLocations(parquet::IndexKind::kOffsetIndex, indexes.offset_index_locations);
+    parquet::WriteFileMetaData(*metadata_->Finish(key_values), output_.get());
+  }
+
+ private:
+  const std::vector<ColumnHeader> columns_;
+  const std::shared_ptr<parquet::WriterProperties> properties_;
+  const std::size_t thread_count_;
+  const std::shared_ptr<arrow::io::OutputStream> output_;
+  // For each column, in the next row group.
+  std::vector<bool> uses_dictionary_;
+  std::size_t row_group_count_ = 0;
+  parquet::SchemaDescriptor schema_;
+  std::unique_ptr<parquet::FileMetaDataBuilder> metadata_;
+  std::unique_ptr<parquet::PageIndexBuilder> page_index_;
+  // Of the open row group.
+  std::vector<std::unique_ptr<ChunkWriter>> chunks_;
+  std::int64_t row_count_ = 0;
+};
 
 }  // namespace
 
@@ -128,39 +159,30 @@ void write_parquet_file(std::FILE* input, const std::shared_ptr<arrow::io::Outpu
     const std::string name = read_part(input, column.name_size);
     if (!template_file) nodes.push_back(make_column_node(name, column));
   }
-  const std::shared_ptr<parquet::WriterProperties> properties = make_properties(header, input);
-  const std::unique_ptr<parquet::ParquetFileWriter> writer = parquet::ParquetFileWriter::Open(
-      output,
-      std::static_pointer_cast<parquet::schema::GroupNode>(
-          template_file ? template_file->schema()->schema_root()
-                        : parquet::schema::GroupNode::Make("schema", parquet::Repetition::REQUIRED, nodes)),
-      properties,
-      template_file ? template_file->key_value_metadata() : arrow::key_value_metadata({kSchemaKey}, {schema_text}));
-  // Arrow reads this list when a row group is closed, but has no function that changes it.
-  auto& sorting_columns = const_cast<std::vector<parquet::SortingColumn>&>(properties->sorting_columns());
+  FileWriter writer(std::move(columns),
+                    template_file ? template_file->schema()->schema_root()
+                                  : parquet::schema::GroupNode::Make("schema", parquet::Repetition::REQUIRED, nodes),
+                    make_properties(header, input), header.thread_count, output);
   std::string batch;
   std::string next_batch;
   while (!is_at_end(input)) {
-    parquet::RowGroupWriter& row_group = *writer->AppendBufferedRowGroup();
     // With several threads, one batch is encoded while the next is read.
     std::future<void> encoding;
     for (std::uint64_t byte_count = 0; byte_count < header.row_group_bytes && !is_at_end(input);) {
       const auto batch_header = read_value<BatchHeader>(input);
-      next_batch.resize(batch_header.byte_count);
-      read_exactly(input, next_batch.data(), next_batch.size());
-      byte_count += next_batch.size();
+      next_batch.resize(batch_header.byte_count + kValueOverreadBytes);
+      read_exactly(input, next_batch.data(), batch_header.byte_count);
+      byte_count += batch_header.byte_count;
       if (encoding.valid()) encoding.get();
       batch.swap(next_batch);
-      if (batch_header.sort_column_count < sorting_columns.size())
-        sorting_columns.resize(batch_header.sort_column_count);
-      encoding = std::async(header.thread_count > 1 ? std::launch::async : std::launch::deferred, write_batch,
-                            std::span<const ColumnHeader>(columns), batch_header.row_count, PartReader(batch),
-                            header.thread_count, std::ref(row_group));
+      encoding = std::async(header.thread_count > 1 ? std::launch::async : std::launch::deferred,
+                            &FileWriter::add_batch, &writer, batch_header, PartReader(batch));
     }
-    if (encoding.valid()) encoding.get();
-    row_group.Close();
+    encoding.get();
+    writer.finish_row_group();
   }
-  writer->Close();
+  writer.finish_file(template_file ? template_file->key_value_metadata()
+                                   : arrow::key_value_metadata({kSchemaKey}, {schema_text}));
 }
 
 }  // namespace pipesort::parquet_helper

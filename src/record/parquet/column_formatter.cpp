@@ -6,6 +6,7 @@
 #include "record/parquet/short_copy.h"
 #include "record/schema/field_values.h"
 #include "record/schema/schema_file.h"
+#include "record/schema/word_reader.h"
 #include "util/hex.h"
 #include "util/utf8.h"
 
@@ -152,6 +153,7 @@ ColumnParts ColumnFormatter::convert_column(const Column& column, Bytes records,
   if (field.type() == pb::SchemaField::text && column.encoding->is_utf8() && column.header.max_level == 0 &&
       try_copy_ascii(column, records, parts))
     return parts;
+  if (try_convert_words(column, records, parts)) return parts;
   char* output = parts.values.data();
   const auto write_string = [&](std::string_view text) {
     output = write_value(static_cast<std::uint32_t>(text.size()), output);
@@ -216,6 +218,24 @@ bool ColumnFormatter::try_copy_ascii(const Column& column, Bytes records, Column
   characters.resize(output - characters.data());
   if (!is_ascii_text(characters)) return false;
   parts.characters = std::move(characters);
+  return true;
+}
+
+bool ColumnFormatter::try_convert_words(const Column& column, Bytes records, ColumnParts& parts) const {
+  const pb::SchemaField& field = column.field;
+  if (!WordReader::can_read(schema_, field) || field.has_presence() || field.scale() < 0 ||
+      column.header.type == ColumnType::kString) {
+    return false;
+  }
+  const WordReader reader(schema_, field);
+  const std::size_t record_size = schema_.record_size();
+  const std::size_t value_size = column.header.value_size;
+  char* output = parts.values.data();
+  for (std::size_t offset = 0; offset < records.size(); offset += record_size) {
+    const std::optional<WordReader::Value> value = reader.read(&records[offset]);
+    if (!value) return false;
+    output = write_integer(static_cast<Uint128>(*value), value_size, output);
+  }
   return true;
 }
 

@@ -31,6 +31,8 @@ class ColumnFormatter final : public RowFormatter {
   ColumnParts convert_column(const Column& column, Bytes records, std::uint64_t first_ordinal) const;
   // The fast path for text in UTF-8. Returns false, and sets no characters, unless all values are ASCII.
   bool try_copy_ascii(const Column& column, Bytes records, ColumnParts& parts) const;
+  // The fast path for integers and packed numbers of up to 8 bytes. Returns false unless all values are valid.
+  bool try_convert_words(const Column& column, Bytes records, ColumnParts& parts) const;
   std::uint32_t count_ordered_columns(Bytes records) const;
 
   const pb::Schema schema_;

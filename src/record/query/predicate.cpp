@@ -5,9 +5,9 @@
 #include <memory>
 
 #include "record/query/like_pattern.h"
-#include "record/query/word_reader.h"
 #include "record/schema/field_values.h"
 #include "record/schema/schema.h"
+#include "record/schema/word_reader.h"
 #include "util/hex.h"
 
 namespace pipesort::record {

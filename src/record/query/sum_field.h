@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
-#include "record/query/word_reader.h"
 #include "record/schema/field_values.h"
+#include "record/schema/word_reader.h"
 #include "util/buffer.h"
 
 namespace pipesort::record {

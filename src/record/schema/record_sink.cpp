@@ -40,9 +40,13 @@ class FormattingSink final : public RecordSink {
     const std::size_t batch_bytes = round_up(thread_count_ > 1 ? kParallelBatchBytes : kSerialBatchBytes, record_size_);
     while (!records.empty()) {
       const Bytes part = records.first(std::min(records.size(), batch_bytes - batch_.size()));
+      records = records.subspan(part.size());
+      if (thread_count_ == 1 && part.size() == batch_bytes) {
+        write_rows(formatter_->format_rows(part, take_ordinals(part)));
+        continue;
+      }
       batch_.reserve(batch_bytes);
       batch_.insert(batch_.end(), part.begin(), part.end());
-      records = records.subspan(part.size());
       if (batch_.size() == batch_bytes) start_batch(thread_count_ > 1 ? std::launch::async : std::launch::deferred);
       if (rows_.size() >= thread_count_) write_first_rows();
     }
@@ -54,16 +58,26 @@ class FormattingSink final : public RecordSink {
   }
 
  private:
+  // Returns the ordinal of the first of the next `records`.
+  std::uint64_t take_ordinals(Bytes records) {
+    return std::exchange(record_count_, record_count_ + records.size() / record_size_);
+  }
+
   void start_batch(std::launch policy) {
-    const std::uint64_t first_ordinal = std::exchange(record_count_, record_count_ + batch_.size() / record_size_);
+    const std::uint64_t first_ordinal = take_ordinals(batch_);
     rows_.push_back(std::async(policy, [this, first_ordinal, batch = std::exchange(batch_, {})] {
       return formatter_->format_rows(batch, first_ordinal);
     }));
   }
 
   void write_first_rows() {
-    const std::string rows = std::exchange(header_, {}) + rows_.front().get();
+    std::string rows = rows_.front().get();
     rows_.pop_front();
+    write_rows(std::move(rows));
+  }
+
+  void write_rows(std::string rows) {
+    rows.insert(0, std::exchange(header_, {}));
     write_bytes_(std::as_bytes(std::span(rows)));
   }
 
