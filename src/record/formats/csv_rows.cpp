@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "record/formats/csv_mapping.h"
+#include "record/formats/field_encoder.h"
 #include "record/formats/input_reader.h"
 #include "record/formats/record_encoder.h"
 #include "record/key_values.h"
@@ -55,11 +56,23 @@ class KeyColumnFinder {
   CsvHeader first_header_;
 };
 
-std::uint32_t classify_cell(std::string_view cell, char separator, std::string& buffer) {
+// Returns the number in `cell` as a value of the type decimal, or else an invalid one. The result may lie in `buffer`.
+// An exponent needs a sign or a point before it, because 12e4 could be an identifier.
+std::string_view convert_number(std::string_view cell, char separator, std::string& buffer) {
+  cell = convert_decimal_comma(cell, separator, buffer);
+  const std::size_t offset = std::min(cell.find('e'), cell.find('E'));
+  if (offset == std::string_view::npos) return cell;
+  const std::optional<ScientificNumber> number = parse_scientific(cell);
+  if (!number || std::abs(number->exponent) > kMaxScale || cell.find_first_of(".+-", 1) == std::string_view::npos)
+    return cell;
+  return buffer = format_shortest_decimal(parse_decimal(format_decimal(number->mantissa, number->exponent)));
+}
+
+// `number` is the result of convert_number() for `cell`.
+std::uint32_t classify_cell(std::string_view cell, std::string_view number, char separator) {
   const std::size_t start = cell.find_first_not_of(' ');
   if (start == std::string_view::npos) return 0;
-  if (cell.size() > kMaxDecimalFieldLength || !parse_decimal(convert_decimal_comma(cell, separator, buffer)).is_valid)
-    return kHasText;
+  if (number.size() > kMaxDecimalFieldLength || !parse_decimal(number).is_valid) return kHasText;
   if (cell[start] == '0' && start + 1 < cell.size() && std::isdigit(cell[start + 1]) != 0) return kHasLeadingZero;
   const std::size_t mark_offset = separator == ',' ? std::string_view::npos : cell.find_first_of(",.");
   if (mark_offset == std::string_view::npos) return kHasNumber;
@@ -86,13 +99,16 @@ std::shared_ptr<const CsvMapping> create_summary_mapping(const std::shared_ptr<K
     return [indexes = finder->match_header(header), separator = header.dialect.separator](
                const CsvRow& row, bool /*is_ascii*/, std::byte* record) {
       std::string buffer;
-      const auto add_summary = [&record](std::string_view text, std::uint32_t kinds) {
-        const CellSummary summary{static_cast<std::uint32_t>(text.size()), kinds};
+      const auto add_summary = [&record](std::size_t size, std::uint32_t kinds) {
+        const CellSummary summary{static_cast<std::uint32_t>(size), kinds};
         record = std::ranges::copy(std::as_bytes(std::span(&summary, 1)), record).out;
       };
-      for (const std::size_t index : indexes)
-        add_summary(row.cells[index], classify_cell(row.cells[index], separator, buffer));
-      add_summary(row.text, kHasText);
+      for (const std::size_t index : indexes) {
+        const std::string_view cell = row.cells[index];
+        const std::string_view number = convert_number(cell, separator, buffer);
+        add_summary(std::max(cell.size(), number.size()), classify_cell(cell, number, separator));
+      }
+      add_summary(row.text.size(), kHasText);
     };
   };
   const std::vector<std::string>& names = finder->get_names();
@@ -147,13 +163,11 @@ CsvRowEncoder create_row_encoder(const std::vector<std::size_t>& indexes, char s
     for (std::size_t rank = 0; rank < columns.size(); ++rank) {
       const auto& [text, number] = columns[rank];
       const std::string_view cell = row.cells[indexes[rank]];
-      const bool is_text =
-          text.length > 0 && (number.length == 0 || classify_cell(cell, separator, buffer) == kHasText);
+      const std::string_view value = number.length > 0 ? convert_number(cell, separator, buffer) : "";
+      const bool is_text = text.length > 0 && (number.length == 0 || classify_cell(cell, value, separator) == kHasText);
       write_field(text, is_text ? cell : "", indexes[rank]);
       // A blank cell may be longer than any number.
-      write_field(number,
-                  is_text ? "" : convert_decimal_comma(cell.substr(0, kMaxDecimalFieldLength), separator, buffer),
-                  indexes[rank]);
+      write_field(number, is_text ? "" : value.substr(0, kMaxDecimalFieldLength), indexes[rank]);
     }
     write_field(row_field, row.text, 0);
     const auto size = static_cast<RowSize>(row.text.size());

@@ -25,23 +25,39 @@ bool try_limit_digits(std::string_view& digits, std::size_t max_count) {
 // Returns `value`, which is no plain decimal number, without its exponent. A spreadsheet shows a long number as in
 // 4.11111E+15, so the exponent must not stand for digits that are not written.
 std::string expand_exponent(std::string_view value) {
-  const std::string_view mantissa = value.substr(0, value.find_first_of("eE"));
-  std::string_view digits = value.substr(std::min(mantissa.size() + 1, value.size()));
-  if (digits.starts_with('+') && !digits.starts_with("+-")) digits.remove_prefix(1);
-  int exponent = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), exponent);
-  const Decimal number = parse_decimal(mantissa);
-  if (!number.is_valid || error != std::errc{} || end != digits.end() || mantissa.ends_with(' ') ||
-      mantissa.ends_with('-') || mantissa.ends_with('+') || exponent < -2 * kMaxScale) {
+  const std::optional<ScientificNumber> number = parse_scientific(value);
+  if (!number) {
     throw InvalidInputError(
         "is not a number; expected digits with an optional sign and point, without other separators");
   }
-  if (exponent > std::ssize(mantissa.substr(std::min(mantissa.find('.'), mantissa.size() - 1) + 1)))
+  if (number->exponent > number->fraction_digit_count)
     throw InvalidInputError("has an exponent, so a spreadsheet may have rounded it; expected all digits of the number");
-  return format_decimal(number, exponent);
+  return format_decimal(number->mantissa, number->exponent);
 }
 
 }  // namespace
+
+std::string format_shortest_decimal(const Decimal& number) {
+  if (number.is_zero()) return "0";
+  return fmt::format("{}{}{}{}", number.is_negative ? "-" : "", number.integer, number.fraction.empty() ? "" : ".",
+                     number.fraction);
+}
+
+std::optional<ScientificNumber> parse_scientific(std::string_view text) {
+  text = remove_outer_blanks(text);
+  const std::string_view mantissa = text.substr(0, text.find_first_of("eE"));
+  std::string_view digits = text.substr(std::min(mantissa.size() + 1, text.size()));
+  if (digits.starts_with('+') && !digits.starts_with("+-")) digits.remove_prefix(1);
+  ScientificNumber number{parse_decimal(mantissa)};
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number.exponent);
+  if (!number.mantissa.is_valid || error != std::errc{} || end != digits.end() || mantissa.ends_with(' ') ||
+      mantissa.ends_with('-') || mantissa.ends_with('+') || number.exponent < -2 * kMaxScale) {
+    return std::nullopt;
+  }
+  number.fraction_digit_count =
+      static_cast<int>(mantissa.size() - 1 - std::min(mantissa.find('.'), mantissa.size() - 1));
+  return number;
+}
 
 std::string_view format_scaled_number(const ScaledNumber& number, std::span<char> buffer) {
   constexpr std::size_t kMaxDigitCount = 39;
@@ -215,11 +231,7 @@ void FieldEncoder::encode_float(std::string_view value, char* field) const {
 
 void FieldEncoder::encode_decimal_text(std::string_view value, const Decimal& number, char* field) const {
   std::string shortest;
-  if (value.size() > length_) {
-    value = shortest = number.is_zero() ? "0"
-                                        : fmt::format("{}{}{}{}", number.is_negative ? "-" : "", number.integer,
-                                                      number.fraction.empty() ? "" : ".", number.fraction);
-  }
+  if (value.size() > length_) value = shortest = format_shortest_decimal(number);
   if (value.size() > length_) throw_out_of_range();
   value.copy(field + length_ - value.size(), value.size());
 }

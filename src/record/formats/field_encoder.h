@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstring>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -29,6 +30,20 @@ struct ScaledNumber {
 
 // Returns its text, with `scale` digits behind the point. Throws InvalidInputError if `buffer` is too small.
 std::string_view format_scaled_number(const ScaledNumber& number, std::span<char> buffer);
+
+// Returns the valid `number` without leading and trailing zeros.
+std::string format_shortest_decimal(const Decimal& number);
+
+// The number mantissa x 10^exponent.
+struct ScientificNumber {
+  Decimal mantissa;
+  int exponent = 0;
+  // Those of the mantissa as it is written, with trailing zeros.
+  int fraction_digit_count = 0;
+};
+
+// Returns nothing unless `text` has the form of 1.5e-07. The result points into it.
+std::optional<ScientificNumber> parse_scientific(std::string_view text);
 
 // The inverse of an encoding. Immutable.
 class CharacterCodes {

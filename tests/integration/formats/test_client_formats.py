@@ -131,6 +131,8 @@ def test_sort_file_sorts_csv_by_named_columns(tmp_path, has_schema):
         (["n/a;x", "10;x", "9;x", "?;x"], [2, 1, 3, 0]),
         (["7;x", "010;x", "07;x"], [1, 2, 0]),
         (["1,250;x", "1,1;x"], [1, 0]),
+        (["1e+20;x", "0.5;x", "-1,5E3;x", "1e-05;x", "-2;x", "0.0e0;x"], [2, 4, 5, 3, 1, 0]),
+        (["9e1;x", "12e4;x"], [1, 0]),
     ],
 )
 def test_csv_without_a_schema_keeps_its_rows_as_they_are(tmp_path, rows, expected_order):
