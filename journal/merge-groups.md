@@ -19,6 +19,11 @@ acknowledgement and no change to the exchange. The same tallies are the proof th
 All disks scan their slices in one pseudo-random order. Otherwise a slice on two disks would be complete only at the end of the round, and a
 truncated round would keep little.
 
+A slice first had four extents, 61 extents apart, to spread ordered input over more holders. On 400 machines with
+[a restart every minute](grouped-nights-on-400-machines.md#the-third-night-a-restart-every-minute), truncated rounds then kept only 50 to 65% of what they had scanned. A slice
+spanned several files and parity rings, and often two workers, so it waited for whichever was scanned last. A slice is now consecutive, and there are twice
+as many. 24 emulated workers sort the distribution `sorted` with groups in 89.0 s with either layout (one run each).
+
 ## A task owns the store
 
 Buckets outlive rounds, so a round cannot own them. A separate long-running task on each worker does. That reuses what tasks already have:

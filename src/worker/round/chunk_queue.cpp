@@ -196,8 +196,8 @@ std::vector<Chunk> ChunkQueue::list_chunks(std::size_t file_index) const {
 
 void ChunkQueue::order_by_slices() {
   const auto get_position = [this](const ChunkRead& read) {
-    return std::tuple(sort::SliceMap::get_scan_position(input_.find_slice(read.chunk)), read.chunk.file_index,
-                      read.chunk.first_record);
+    return std::pair(sort::SliceMap::get_scan_position(input_.find_slice(read.chunk)),
+                     input_.get_first_ordinal(read.chunk));
   };
   std::ranges::sort(share_reads_, {}, get_position);
   for (DiskQueue& queue : queues_) {

@@ -59,7 +59,7 @@ std::vector<Chunk> InputLayout::select_parts(const Chunk& chunk) const {
   const std::uint64_t first_ordinal = get_first_ordinal(chunk);
   for (std::uint64_t offset = 0, end = 0; offset < chunk.record_count; offset = end) {
     const std::uint64_t ordinal = first_ordinal + offset;
-    const std::uint64_t bound = slices_ ? slices_->get_extent_end(ordinal) : tallied_ordinals_.find_next_bound(ordinal);
+    const std::uint64_t bound = slices_ ? slices_->get_slice_end(ordinal) : tallied_ordinals_.find_next_bound(ordinal);
     end = std::min(chunk.record_count, bound - first_ordinal);
     if (!slices_ || std::ranges::binary_search(spec_.group().slice_indexes(), slices_->find_slice(ordinal)))
       parts.push_back({chunk.file_index, chunk.first_record + offset, end - offset});

@@ -28,14 +28,14 @@ TEST(GroupLayoutTest, RacksAreGroupsUnlessTheyAreTooSmallOrTooLarge) {
   EXPECT_EQ(count_members(std::vector<std::string>(130)), (Sizes{44, 43, 43}));
 }
 
-TEST(GroupLayoutTest, NightOf100TerabytesHasAbout400SlicesPerWorker) {
+TEST(GroupLayoutTest, NightOf100TerabytesHasAbout800SlicesPerWorker) {
   const pb::SliceLayout layout = choose_slice_layout({.record_count = 1'000'000'000'000,
                                                       .record_size = 100,
                                                       .member_count = 400,
                                                       .max_group_size = 50,
                                                       .seek_bytes = 1.6e6});
-  EXPECT_NEAR(sort::SliceMap(layout).get_slice_count(), 160'000, 100);
-  EXPECT_GT(layout.extent_record_count() * 100, 100e6);
+  EXPECT_NEAR(sort::SliceMap(layout).get_slice_count(), 320'000, 100);
+  EXPECT_GT(layout.slice_record_count() * 100, 100e6);
 }
 
 TEST(DiskSharesTest, DisksFinishTogether) {

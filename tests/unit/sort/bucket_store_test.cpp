@@ -173,10 +173,8 @@ TEST_P(BucketStoreTest, RecordsOfDroppedSlicesAreNotSent) {
   BucketContents contents = write_records();
   pb::SliceLayout layout;
   layout.set_record_count(kRecordCount);
-  layout.set_extent_record_count(1000);
-  layout.set_extents_per_slice(2);
-  layout.set_slices_per_zone(3);
-  contents.dropped_slices.emplace(SliceMap(layout), std::vector<std::uint32_t>{1});
+  layout.set_slice_record_count(1000);
+  contents.dropped_slices.emplace(SliceMap(layout), std::vector<std::uint32_t>{1, 4});
   std::vector<std::uint64_t> expected_ordinals = list_expected_ordinals({});
   std::erase_if(expected_ordinals, [](std::uint64_t ordinal) { return ordinal / 1000 == 1 || ordinal / 1000 == 4; });
   EXPECT_EQ(read_ordinals(contents, {}), expected_ordinals);

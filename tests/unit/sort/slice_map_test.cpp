@@ -12,26 +12,22 @@
 namespace pipesort::sort {
 namespace {
 
-pb::SliceLayout make_slice_layout(std::uint64_t record_count, std::uint64_t extent_record_count,
-                                  std::uint32_t extents_per_slice, std::uint32_t slices_per_zone) {
+pb::SliceLayout make_slice_layout(std::uint64_t record_count, std::uint64_t slice_record_count) {
   pb::SliceLayout layout;
   layout.set_record_count(record_count);
-  layout.set_extent_record_count(extent_record_count);
-  layout.set_extents_per_slice(extents_per_slice);
-  layout.set_slices_per_zone(slices_per_zone);
+  layout.set_slice_record_count(slice_record_count);
   return layout;
 }
 
 TEST(SliceMapTest, EachSliceHasTheRecordsThatItCounts) {
   std::mt19937_64 random(1);
   for (int trial = 0; trial < 300; ++trial) {
-    const pb::SliceLayout layout =
-        make_slice_layout(1 + random() % 2000, 1 + random() % 9, 1 + random() % 4, 1 + random() % 7);
+    const pb::SliceLayout layout = make_slice_layout(1 + random() % 2000, 1 + random() % 90);
     const SliceMap slices(layout);
     std::map<std::uint32_t, std::uint64_t> counts;
     for (std::uint64_t ordinal = 0; ordinal < layout.record_count(); ++ordinal) {
       ++counts[slices.find_slice(ordinal)];
-      ASSERT_EQ(slices.find_slice(slices.get_extent_end(ordinal) - 1), slices.find_slice(ordinal));
+      ASSERT_EQ(slices.find_slice(slices.get_slice_end(ordinal) - 1), slices.find_slice(ordinal));
     }
     ASSERT_EQ(counts.size(), slices.get_slice_count()) << layout.DebugString();
     for (const auto& [index, count] : counts) ASSERT_EQ(slices.count_records(index), count) << layout.DebugString();
@@ -79,29 +75,29 @@ class PieceLedgerTest : public testing::Test {
     return pieces;
   }
 
-  // Slice 1 has the ordinals 10 to 19 and 30 to 39.
-  PieceLedger ledger_{SliceMap(make_slice_layout(40, 10, 2, 2))};
+  // Slice 1 has the ordinals 20 to 39.
+  PieceLedger ledger_{SliceMap(make_slice_layout(40, 20))};
 };
 
 TEST_F(PieceLedgerTest, PieceIsCompleteOnlyWithAllChunksAndAllTheirPages) {
   ledger_.add_page(make_last_trailer(30, 10, 0), 0);
-  ledger_.add_page(make_last_trailer(10, 4, 1), 1);
-  ledger_.add_page(make_last_trailer(14, 6, 5), 2);
+  ledger_.add_page(make_last_trailer(20, 4, 1), 1);
+  ledger_.add_page(make_last_trailer(24, 6, 5), 2);
   EXPECT_EQ(ledger_.list_incomplete_slices(), std::vector<std::uint32_t>{1});
   EXPECT_EQ(get_pieces().slice_indexes_size(), 0);
   EXPECT_EQ(get_pieces().scan_coverage(), 0);
 
-  ledger_.add_page({.first_ordinal = 14}, 3);
+  ledger_.add_page({.first_ordinal = 24}, 3);
   EXPECT_TRUE(ledger_.list_incomplete_slices().empty());
   const pb::HeldPieces pieces = get_pieces();
   ASSERT_EQ(pieces.slice_indexes_size(), 1);
   EXPECT_EQ(pieces.slice_indexes(0), 1);
-  EXPECT_EQ(pieces.input_scan_tallies().at(0).checksum_low(), 30 + 10 + 14);
-  EXPECT_EQ(pieces.scan_coverage(), record::get_ordinal_coverage(10, 10) + record::get_ordinal_coverage(30, 10));
+  EXPECT_EQ(pieces.input_scan_tallies().at(0).checksum_low(), 30 + 20 + 24);
+  EXPECT_EQ(pieces.scan_coverage(), record::get_ordinal_coverage(20, 10) + record::get_ordinal_coverage(30, 10));
 }
 
 TEST_F(PieceLedgerTest, RepeatedChunkFailsTheProof) {
-  ledger_.add_page(make_last_trailer(10, 10, 0), 0);
+  ledger_.add_page(make_last_trailer(20, 10, 0), 0);
   ledger_.add_page(make_last_trailer(30, 10, 0), 0);
   EXPECT_THROW(ledger_.add_page(make_last_trailer(30, 10, 0), 0), ProofError);
   EXPECT_THROW(ledger_.add_page(make_last_trailer(40, 1, 0), 0), CorruptionError);

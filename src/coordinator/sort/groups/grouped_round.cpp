@@ -40,7 +40,7 @@ std::set<std::uint32_t> list_file_slices(const pb::RoundSpec& spec, const sort::
     for (const std::uint64_t first_ordinal : file.stripe_first_ordinals()) {
       const std::uint64_t record_count = std::min(remaining_count, file.stripe_record_count());
       for (std::uint64_t ordinal = first_ordinal; ordinal < first_ordinal + record_count;
-           ordinal = slices.get_extent_end(ordinal))
+           ordinal = slices.get_slice_end(ordinal))
         slice_indexes.insert(slices.find_slice(ordinal));
       remaining_count -= record_count;
     }
