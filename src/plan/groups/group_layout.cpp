@@ -12,14 +12,12 @@ namespace {
 
 // A loss costs one part in the group's size, but each member exchanges a page with all others in every step.
 constexpr std::size_t kMaxMergeGroupSize = 64;
-// Each holder of a group then depends on about two slices of every disk, and a truncation wastes half a slice of each.
-constexpr std::size_t kSlicesPerMemberAndHolder = 8;
-constexpr std::size_t kMinSlicesPerMember = 128;
-// More extents spread ordered input over more holders, but each costs a seek.
-constexpr std::uint64_t kMaxExtentsPerSlice = 4;
-constexpr double kMinSeeksPerExtent = 32;
-constexpr std::uint64_t kMinExtentBytes = 512 * kKiB;
-constexpr std::uint32_t kSlicesPerZone = 61;
+// Each holder of a group then depends on this many slices of every member. More slices spread a bucket of ordered input
+// over more holders, but each costs a recovery a seek on every disk that it lies on.
+constexpr std::size_t kSlicesPerMemberAndHolder = 16;
+constexpr std::size_t kMinSlicesPerMember = 512;
+constexpr double kMinSeeksPerSlice = 32;
+constexpr std::uint64_t kMinSliceBytes = 512 * kKiB;
 
 }  // namespace
 
@@ -55,19 +53,15 @@ std::vector<std::uint32_t> count_group_members(std::span<const std::uint32_t> gr
 pb::SliceLayout choose_slice_layout(const SlicedInput& input) {
   const std::uint64_t slice_count =
       input.member_count * std::max(kMinSlicesPerMember, kSlicesPerMemberAndHolder * input.max_group_size);
-  const std::uint64_t slice_record_count = divide_rounding_up(input.record_count, slice_count);
   const auto efficient_bytes =
-      std::max(kMinExtentBytes, static_cast<std::uint64_t>(kMinSeeksPerExtent * input.seek_bytes));
+      std::max(kMinSliceBytes, static_cast<std::uint64_t>(kMinSeeksPerSlice * input.seek_bytes));
   // A small input still gets a slice for each holder from each member.
-  const std::uint64_t min_extent_record_count =
+  const std::uint64_t min_record_count =
       std::min(divide_rounding_up(efficient_bytes, input.record_size),
                divide_rounding_up(input.record_count, input.member_count * input.max_group_size));
   pb::SliceLayout layout;
   layout.set_record_count(input.record_count);
-  layout.set_extents_per_slice(
-      std::clamp<std::uint64_t>(slice_record_count / min_extent_record_count, 1, kMaxExtentsPerSlice));
-  layout.set_extent_record_count(std::max(min_extent_record_count, slice_record_count / layout.extents_per_slice()));
-  layout.set_slices_per_zone(kSlicesPerZone);
+  layout.set_slice_record_count(std::max(min_record_count, divide_rounding_up(input.record_count, slice_count)));
   return layout;
 }
 
