@@ -113,3 +113,14 @@ X4 with `--racks 2` and `--exchange grouped`; 91 s are predicted for even input.
 | All input on 8 of the workers | 115.0 | The readers also store buckets, since no member gets over 1.3 times its share |
 
 None of these was changed.
+
+## The two missed targets, measured again
+
+Single verified runs of 9d47d86b, at a load of 35 to 40. Neither case was changed.
+
+| Case | Seconds | What stands in the way |
+| --- | --- | --- |
+| `--history 0.99 --fault destroy@35` | 114.5, for 95 | The first round takes 50 s. The second reads 1.5 GB to rebuild the lost partition and 1.4 GB to encode the kept output again, which alone takes 39 s of the disks. It would have to avoid one of them |
+| `--record-size 1048576` | 79.9, for 75 | The disks are 94% busy, and 65% of the records spill. By calculation, 10 more of them would have to stay in each worker's memory. The run store reserves about 14 pages for spills and merges, partly for blocks that expand, which these do not |
+
+With `--exchange grouped`, records of 1 MiB took 182.0 s against 92 predicted: the merge round spilled its runs, and the parity was encoded after it, for 32 s. The planner does not choose groups there.

@@ -53,6 +53,8 @@ In the second case the others' disks stayed over 90% busy until 27 s, so the wai
 no shorter, and the group of seven merged for 91 s instead of 71, with a third more seeks. Groups are chosen by default only for large clusters, where a
 member is a fiftieth of its group.
 
+With one group and `--fault slow-node@60`, disks that all turn 4 times slower gave 118.8 s before and 122.0 s after (2adc7287), and 10 times slower 125.4 and 126.5 s.
+
 ## Options that were not built
 
 - **A removed worker keeps its pieces.** That saves a fiftieth of the scan so far, at most 13 s, but its group's merge would depend on the slow part.
