@@ -4,7 +4,10 @@ import json
 import os
 import shutil
 import subprocess
+import tempfile
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from cluster_directory import ClusterDirectory, Document as Document
@@ -180,3 +183,13 @@ class LocalCluster(Client, ClusterDirectory):
             check=True,
             capture_output=True,
         )
+
+
+@contextmanager
+def use_temporary_cluster(binary: Path, parent_directory: Path | None) -> Iterator[LocalCluster]:
+    """Yields a cluster that has yet to be started, in a new directory, and destroys it on exit."""
+    cluster = LocalCluster(binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=parent_directory)))
+    try:
+        yield cluster
+    finally:
+        cluster.destroy()

@@ -8,13 +8,12 @@ import argparse
 import re
 import shutil
 import subprocess
-import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from benchmark_cluster import LocalCluster
+from benchmark_cluster import LocalCluster, use_temporary_cluster
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
 
@@ -51,9 +50,8 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, help="for etcd; default: the temporary directory")
     parser.add_argument("--binary", type=Path, default=BUILD_DIRECTORY / "pipesort")
     arguments = parser.parse_args()
-    cluster = LocalCluster(arguments.binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
-    credentials, backup = cluster.directory / "credentials", cluster.directory / "backup"
-    try:
+    with use_temporary_cluster(arguments.binary, arguments.directory) as cluster:
+        credentials, backup = cluster.directory / "credentials", cluster.directory / "backup"
         cluster.start("--nodes", 1)
         cluster.kill("coordinator", 0)
         # The generated catalog would refuse this worker.
@@ -75,8 +73,6 @@ def main() -> None:
         cluster.kill("coordinator", 0)
         cluster.kill("worker", 0)
         measure_leader(cluster, config, "rotation")
-    finally:
-        cluster.destroy()
 
 
 if __name__ == "__main__":

@@ -6,11 +6,10 @@ import json
 import random
 import re
 import subprocess
-import tempfile
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from benchmark_cluster import Document, LocalCluster
+from benchmark_cluster import Document, LocalCluster, use_temporary_cluster
 from import_benchmark import MAX_RING_SIZE, measure_layout
 from profiles import PROFILES, RECORD_SIZE, SEEK_SECONDS, Profile
 
@@ -143,13 +142,10 @@ def run_benchmark(cluster: LocalCluster, profile: Profile, arguments: argparse.N
 def main() -> None:
     arguments = parse_arguments()
     profile = replace(PROFILES[arguments.profile], input_bytes=arguments.worker_mb * 1e6)
-    cluster = LocalCluster(arguments.binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
-    try:
+    with use_temporary_cluster(arguments.binary, arguments.directory) as cluster:
         cluster.start_with_profile(profile, "--nodes", arguments.nodes)
         settings = {name: vars(arguments)[name] for name in ("extension", "file_count", "holder_count", "seed")}
         print(json.dumps({**settings, **run_benchmark(cluster, profile, arguments)}))
-    finally:
-        cluster.destroy()
 
 
 if __name__ == "__main__":

@@ -2,13 +2,12 @@
 
 import argparse
 import secrets
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 
-from benchmark_cluster import LocalCluster
+from benchmark_cluster import LocalCluster, use_temporary_cluster
 from profiles import PROFILES, RECORD_SIZE, Profile
 
 
@@ -29,12 +28,9 @@ def run_cluster(arguments: argparse.Namespace, *options: object) -> Iterator[tup
     profile = PROFILES[arguments.profile]
     if arguments.input_mb:
         profile = replace(profile, input_bytes=arguments.input_mb * 1e6)
-    cluster = LocalCluster(arguments.binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
-    try:
+    with use_temporary_cluster(arguments.binary, arguments.directory) as cluster:
         cluster.start_with_profile(profile, "--nodes", arguments.nodes, *(["--tls"] if arguments.tls else []), *options)
         yield cluster, profile
-    finally:
-        cluster.destroy()
 
 
 def create_generate_options(profile: Profile, node_count: int, record_size: int = RECORD_SIZE) -> list[object]:

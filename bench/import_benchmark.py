@@ -4,7 +4,6 @@
 import argparse
 import json
 import random
-import tempfile
 import threading
 import time
 import zlib
@@ -12,7 +11,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import IO
 
-from benchmark_cluster import Document, LocalCluster, write_disk_emulation
+from benchmark_cluster import Document, LocalCluster, write_disk_emulation, use_temporary_cluster
 from import_files import GLOB, RECORD_SIZE, DiskInput, plan_inputs, write_inputs
 from profiles import PROFILES, SEEK_SECONDS, Profile
 
@@ -165,14 +164,11 @@ def main() -> None:
     profile = PROFILES[arguments.profile]
     factor = arguments.rate_factor
     profile = replace(profile, disk_rate=factor * profile.disk_rate, link_rate=factor * profile.link_rate)
-    cluster = LocalCluster(arguments.binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
     racks = ["--racks", arguments.racks, "--uplink-bandwidth", f"{arguments.uplink_mb}MB/s"] if arguments.racks else []
-    try:
+    with use_temporary_cluster(arguments.binary, arguments.directory) as cluster:
         cluster.start_with_profile(profile, "--nodes", arguments.nodes, *racks)
         settings = {name: vars(arguments)[name] for name in ("profile", "shape", "file_kb", "nodes", "seed")}
         print(json.dumps({**settings, **run_benchmark(cluster, profile, arguments)}))
-    finally:
-        cluster.destroy()
 
 
 if __name__ == "__main__":

@@ -5,11 +5,10 @@ import argparse
 import json
 import random
 import statistics
-import tempfile
 import time
 from pathlib import Path
 
-from benchmark_cluster import Document, LocalCluster
+from benchmark_cluster import Document, LocalCluster, use_temporary_cluster
 from profiles import PROFILES, RECORD_SIZE
 
 KEY_SIZE = 10
@@ -106,12 +105,9 @@ def run_benchmark(cluster: LocalCluster, arguments: argparse.Namespace) -> Docum
 
 def main() -> None:
     arguments = parse_arguments()
-    cluster = LocalCluster(arguments.binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
-    try:
+    with use_temporary_cluster(arguments.binary, arguments.directory) as cluster:
         cluster.start_with_profile(PROFILES[arguments.profile], "--nodes", arguments.nodes, "--tls")
         print(json.dumps({"profile": arguments.profile, "seed": arguments.seed, **run_benchmark(cluster, arguments)}))
-    finally:
-        cluster.destroy()
 
 
 if __name__ == "__main__":

@@ -127,7 +127,7 @@ class NetworkRig:
 
     @staticmethod
     def add_loss(end: Device, loss_fraction: float, queue_bytes: float) -> None:
-        """Classifies random packets into a queue without room, because not every kernel has netem."""
+        """Classifies random packets into a queue of length zero, because not every kernel has netem."""
         run_tool("tc", end.namespace, f"qdisc add dev {end.name} parent 1:1 handle 2: htb default 1")
         for class_id, limit in (("2:1", queue_bytes), ("2:2", 1)):
             unlimited_class = "htb rate 20gbit burst 10m cburst 10m quantum 60000"

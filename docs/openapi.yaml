@@ -554,7 +554,7 @@ components:
         ninety_percent_seconds: {type: number}
         all_seconds: {type: number}
         shares: {$ref: "#/components/schemas/TimeShares"}
-        laggards: {type: array, items: {$ref: "#/components/schemas/Laggard"}}
+        tail_workers: {type: array, items: {$ref: "#/components/schemas/TailWorker"}}
         late_worker_count: {type: integer, format: int64, minimum: 0}
     TimeShares:
       description: "Means over workers and time, each in [0, 1]. waiting_for divides waiting by its causes."
@@ -567,7 +567,7 @@ components:
         uplinks: {type: number}
         waiting: {type: number}
         waiting_for: {type: object, additionalProperties: {type: number}}
-    Laggard:
+    TailWorker:
       description: "A worker that has ended a phase late, has left during it, or has held up the others."
       type: object
       additionalProperties: false
@@ -1040,6 +1040,10 @@ components:
         elapsed_seconds: {type: number}
         kind: {type: string, description: "The name of the counter that the event increments, such as worker_lost."}
         message: {type: string}
+        omitted_event_count:
+          type: integer
+          minimum: 0
+          description: "A job keeps its first 50 and its latest 50 events. This many are missing between the previous event and this one."
     UtilizationSample:
       description: "Mean utilization of the cluster, each in [0, 1]."
       type: object

@@ -28,7 +28,7 @@ so on its return. Without `_SUCCESS`, it assumed that this attempt had begun to 
 a later replacement also deletes `_SUCCESS`, before it completes its uploads. If that one then failed or was cancelled, its rollback
 restored a `_SUCCESS` without objects. A cleanup now [deletes no replaced object](check-of-joins-and-parquet.md#fixed).
 
-**Named clients wait after the loss of most workers and a failover (known issue).** With 2 of 10 workers left, a named client's `ls`
+**Named clients wait after the loss of most workers and a failover ([fixed](tokens-after-a-failover.md) if etcd keeps running).** With 2 of 10 workers left, a named client's `ls`
 exited with 5 after 60 s, although the datasets were readable. That state cannot be told from a restored etcd volume whose
 revocation only the missing workers know. After `nodes remove` of six workers, the client read all datasets.
 

@@ -75,7 +75,7 @@ class Disk {
   }
 
  private:
-  // Moves waiting writes into the cache while it has room and is not being flushed.
+  // Moves waiting writes into the cache while it has space and is not being flushed.
   void admit_writes() {
     while (!waiting_writes_.empty() && dirty_bytes_ < parameters_.cache_bytes && !head_queue_.has_flush()) {
       Request request = waiting_writes_.front();

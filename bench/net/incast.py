@@ -58,7 +58,7 @@ def measure_incast(arguments: argparse.Namespace, grant_options: str) -> dict[st
     if arguments.congestion_control:
         route_options += f" congctl {arguments.congestion_control}"
     with create_namespaces(route_options) as namespaces:
-        # A switch that waits for a core bunches packets, and then drops them.
+        # A switch that waits for a core delivers packets in bursts, and then drops them.
         switch_command = (
             f"chrt --fifo 1 {arguments.build}/packet_switch --namespaces {namespaces.senders} {namespaces.receiver} "
             f"--bytes-per-second {bytes_per_second} --buffer-bytes {arguments.buffer_bytes} "

@@ -15,5 +15,5 @@ The check of a hung root ends after `io_timeout`, by the fix of E-4.
 **Cost.** An interrupted scrub reads its current dataset again.
 
 **Tests.** `test_malformed_import_fails_only_its_own_repair`, `test_queued_scrub_does_not_prevent_a_repair` and
-`test_running_scrub_gives_way_to_a_repair` in test_repair_progress.py, and
+`test_running_scrub_is_interrupted_by_a_repair` in test_repair_progress.py, and
 `test_hung_import_root_fails_only_the_repair_of_its_dataset` in test_hung_file_systems.py.

@@ -110,7 +110,7 @@ the protection. Counting them would bring back its silent loss, which is worse t
 **Symptom and cause.** `import --parity --replace` copied everything and then failed if one rack lacked room for its parity. That fix
 had left the decision to the reservation, and an import reserved only its data.
 
-**Fix.** The import reserves the parity too, as `generate` does (`test_load_is_refused_early_if_one_rack_lacks_room_for_its_parity`).
+**Fix.** The import reserves the parity too, as `generate` does (`test_load_is_refused_early_if_one_rack_lacks_space_for_its_parity`).
 
 A replacement was also refused instead of waiting for a rack's reserved space if another disk was full, because `check_rack_protection`
 returned that disk to the plan too. It now returns only the disks of racks without any other space.

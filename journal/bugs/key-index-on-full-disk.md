@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_key_indexes_are_restored_on_the_disk_that_has_room` in test_repair_targets.py.
+**Test.** `test_key_indexes_are_restored_on_the_disk_that_has_space` in test_repair_targets.py.

@@ -10,4 +10,4 @@
 
 **Cost.** In that case a worker may send to more than 16 peers.
 
-**Test.** `test_repair_uses_workers_with_room_beyond_the_peers_of_the_source` in test_repair_targets.py.
+**Test.** `test_repair_uses_workers_with_space_beyond_the_peers_of_the_source` in test_repair_targets.py.

@@ -12,4 +12,4 @@ survives, up to two. That includes the parity and the replicas that the remainin
 
 **Cost.** A cluster of few domains needs as much free space in relation to its data as one of that many workers.
 
-**Tests.** `test_admitted_sort_has_room_after_the_loss_of_a_failure_domain`.
+**Tests.** `test_admitted_sort_has_space_after_the_loss_of_a_failure_domain`.

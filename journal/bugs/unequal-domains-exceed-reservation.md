@@ -12,5 +12,5 @@ more unequal is covered only by the common margin.
 
 **Cost.** Such sorts are refused up front.
 
-**Tests.** `test_small_failure_domain_needs_room_for_the_replicas_of_a_large_one` in test_sort_reservations.py, which
+**Tests.** `test_small_failure_domain_needs_space_for_the_replicas_of_a_large_one` in test_sort_reservations.py, which
 fails on 0.4.1.

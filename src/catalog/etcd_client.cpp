@@ -138,12 +138,25 @@ std::int64_t EtcdClient::get_database_size() {
   return get_integer(gateway_.post("maintenance/status", Json::object()), "dbSize");
 }
 
-std::int64_t EtcdClient::get_quota() {
-  constexpr std::string_view kLineStart = "\netcd_server_quota_backend_bytes ";
+double EtcdClient::get_metric(const std::string& name) {
+  const std::string line_start = "\n" + name + " ";
   const std::string metrics = gateway_.get_metrics();
-  const std::size_t offset = metrics.find(kLineStart);
-  if (offset == std::string::npos) throw UnavailableError("etcd has no metric etcd_server_quota_backend_bytes");
-  return static_cast<std::int64_t>(std::strtod(metrics.c_str() + offset + kLineStart.size(), nullptr));
+  const std::size_t offset = metrics.find(line_start);
+  if (offset == std::string::npos) throw UnavailableError("etcd has no metric {}", name);
+  return std::strtod(metrics.c_str() + offset + line_start.size(), nullptr);
+}
+
+std::int64_t EtcdClient::get_quota() {
+  return static_cast<std::int64_t>(get_metric("etcd_server_quota_backend_bytes"));
+}
+
+std::string EtcdClient::get_process_identity() {
+  const Json status = gateway_.post("maintenance/status", Json::object());
+  return fmt::format("{} {:.2f}", status.at("header").value("member_id", ""), get_metric("process_start_time_seconds"));
+}
+
+std::size_t EtcdClient::get_member_count() {
+  return gateway_.post("cluster/member/list", Json::object()).at("members").size();
 }
 
 std::int64_t EtcdClient::get_revision() {

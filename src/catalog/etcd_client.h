@@ -69,6 +69,9 @@ class EtcdClient {
   std::int64_t get_database_size();
   // Returns quota-backend-bytes of the member that answered last.
   std::int64_t get_quota();
+  // Returns the ID of the member that answers, and the start time of its process.
+  std::string get_process_identity();
+  std::size_t get_member_count();
   std::int64_t get_revision();
   // `key` is any key, and need not exist. Throws UnavailableError if the member that answers lags behind the cluster.
   RevisionOffset measure_revision_offset(const std::string& key);
@@ -81,6 +84,9 @@ class EtcdClient {
  private:
   // Runs one transaction whose branches both end by reading `key`, and returns that entry.
   std::optional<EtcdEntry> run_transaction(const std::string& key, Json comparisons, Json operations);
+
+  // Returns a metric without labels, of the member that answered last.
+  double get_metric(const std::string& name);
 
   EtcdGateway gateway_;
 };

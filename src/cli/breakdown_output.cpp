@@ -113,17 +113,17 @@ TableRow make_phase_row(const pb::PhaseBreakdown& phase) {
   return row;
 }
 
-std::string format_laggards(const pb::RoundBreakdown& round) {
+std::string format_tail_workers(const pb::RoundBreakdown& round) {
   std::vector<TableRow> rows = {{"PHASE", "WORKER", "LAG", "CAUSE", "EVIDENCE"}};
   for (const pb::PhaseBreakdown& phase : round.phases()) {
     std::int64_t unlisted_count = phase.late_worker_count();
-    for (const pb::Laggard& laggard : phase.laggards()) {
-      std::string cause = pb::Laggard::Cause_Name(laggard.cause());
+    for (const pb::TailWorker& tail_worker : phase.tail_workers()) {
+      std::string cause = pb::TailWorker::Cause_Name(tail_worker.cause());
       std::ranges::replace(cause, '_', ' ');
-      rows.push_back({phase.name(), laggard.worker(),
-                      format_optional_seconds(laggard.lag_seconds() > 0, laggard.lag_seconds()), cause,
-                      laggard.evidence()});
-      if (laggard.lag_seconds() > 0) --unlisted_count;
+      rows.push_back({phase.name(), tail_worker.worker(),
+                      format_optional_seconds(tail_worker.lag_seconds() > 0, tail_worker.lag_seconds()), cause,
+                      tail_worker.evidence()});
+      if (tail_worker.lag_seconds() > 0) --unlisted_count;
     }
     if (unlisted_count > 0) rows.push_back({phase.name(), fmt::format("{} more", unlisted_count)});
   }
@@ -141,7 +141,7 @@ std::string format_round(const pb::RoundBreakdown& round) {
   std::vector<TableRow> rows = {
       {"PHASE", "FIRST", "HALF", "90%", "ALL", "TAIL", "CPU", "DISKS", "LINKS", "UPLINKS", "WAITING", "FOR"}};
   for (const pb::PhaseBreakdown& phase : round.phases()) rows.push_back(make_phase_row(phase));
-  return "\n" + format_table({{title}}) + format_table(rows) + format_laggards(round);
+  return "\n" + format_table({{title}}) + format_table(rows) + format_tail_workers(round);
 }
 
 }  // namespace

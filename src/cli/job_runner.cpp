@@ -1,7 +1,7 @@
 #include "cli/job_runner.h"
 
+#include "cli/job_output.h"
 #include "cli/progress_line.h"
-#include "cli/text_output.h"
 #include "util/error.h"
 #include "util/job_reference.h"
 #include "util/random_id.h"
@@ -113,12 +113,9 @@ void run_put_job(Context& context, client::UploadOptions options) {
 pb::JobStatus follow_job(Context& context, const pb::JobStatus& initial_status) {
   ProgressLine progress(context.is_quiet());
   context.mark_job_pending();
-  int printed_event_count = 0;
+  std::uint64_t seen_event_count = 0;
   const auto show_status = [&](const pb::JobStatus& status) {
-    for (; printed_event_count < status.events_size(); ++printed_event_count) {
-      const pb::JobEvent& event = status.events(printed_event_count);
-      progress.print_notice(fmt::format("{} {}: {}", status.job_id(), event.kind(), event.message()));
-    }
+    for (const std::string& line : format_new_events(status, seen_event_count)) progress.print_notice(line);
     if (client::is_job_finished(status)) return;
     const std::string& phase = status.phase().empty() ? pb::JobStatus::State_Name(status.state()) : status.phase();
     progress.show(status.job_id() + " " + phase, format_job_progress(status));

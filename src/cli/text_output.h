@@ -16,17 +16,12 @@ inline constexpr const char* kAbsent = "-";
 
 // Such as "42%", without a newline.
 std::string format_percentage(double fraction);
+// Both without a newline.
+std::string format_seconds(double seconds);
+std::string format_time(std::int64_t unix_ms);
 // Aligns the columns, and replaces control characters.
 std::string format_table(const std::vector<TableRow>& rows);
 
-// Percentage, times and warnings of an unfinished job, without a newline.
-std::string format_job_progress(const pb::JobStatus& status);
-// One line.
-std::string format_job_result(const pb::JobStatus& status);
-// Tells the user that submitting the ID of this finished job runs nothing.
-std::string format_finished_job_notice(const pb::JobStatus& status);
-std::string format_job_details(const pb::JobStatus& status);
-std::string format_job_list(const pb::JobList& list);
 std::string format_dataset_list(const pb::DatasetList& list);
 std::string format_client_list(const pb::ClientList& list);
 std::string format_node_list(const pb::NodeList& list);

@@ -39,7 +39,7 @@ void FileWriter::append_stored_bytes(Buffer buffer, KnownCrcs block_crcs) {
     tail_.insert(tail_.end(), bytes.begin(), bytes.end());
     return;
   }
-  // Shifts the bytes in place to make room for the old tail. The capacity is a multiple of kIoAlignment, and so
+  // Shifts the bytes in place to make space for the old tail. The capacity is a multiple of kIoAlignment, and so
   // suffices.
   const std::size_t kept_size = aligned_size - tail_.size();
   std::vector<std::byte> next_tail(bytes.data() + kept_size, bytes.data() + bytes.size());

@@ -23,7 +23,7 @@ constexpr int kMaxDescribedPathCount = 10;
 constexpr std::array kUnfinishedSuffixes = {"._COPYING_", ".filepart", ".crdownload", ".inprogress", ".partial"};
 constexpr std::array kAmbiguousSuffixes = {".tmp", ".part"};
 
-// Such files lie beside most inputs, and must not crowd a late data file out of the list.
+// Such files lie beside most inputs, and must not displace a later data file from the list.
 bool is_marker(std::string_view path) { return path.ends_with("/_SUCCESS") || path.ends_with(".crc"); }
 
 void list_path(pb::SkippedPaths& skipped, std::string path) {

@@ -66,7 +66,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     }
   }
 
-  // The caller's requests are overdue. A paused peer may be holding the reserve while the arena has room again.
+  // The caller's requests are overdue. A paused peer may be holding the reserve while the arena has space again.
   void handle_probe(const Call& call) {
     const auto serve_requests = [this](const std::shared_ptr<TransferMemory>& memory) {
       memory->fail_silent_clients();

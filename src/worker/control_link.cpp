@@ -16,6 +16,9 @@ namespace {
 // time to register with its successor before that declares this worker lost.
 constexpr double kHeartbeatFraction = 1.0 / kWorkerHeartbeatsPerTimeout;
 constexpr double kSilenceFraction = 0.5;
+// After the loss of a connection, the first attempt at each standby gets only this long. The cause may be a congested
+// network, and the worker must then register with the same leader again before that declares it lost.
+constexpr double kStandbyProbeFraction = 0.1;
 constexpr double kMaxRetryDelayFraction = 0.05;
 
 constexpr std::chrono::milliseconds kMinRetryDelay{20};
@@ -29,14 +32,18 @@ ControlLink::ControlLink(net::Transport& transport, std::vector<std::string> coo
 void ControlLink::run(const std::stop_token& stop) {
   std::vector<std::string> last_reasons(coordinators_.size());
   std::size_t failed_attempt_count = 0;
+  bool has_registered = false;
   Clock::duration retry_delay = kMinRetryDelay;
   try {
     for (std::size_t index = 0;; index = (index + 1) % coordinators_.size()) {
-      const std::string reason = run_connection(coordinators_[index], stop);
+      const bool is_standby_probe = has_registered && failed_attempt_count + 1 < coordinators_.size();
+      const std::string reason =
+          run_connection(coordinators_[index], is_standby_probe ? kStandbyProbeFraction : kSilenceFraction, stop);
       if (std::exchange(last_reasons[index], reason) != reason || is_registered_) {
         spdlog::info("coordinator_disconnected address={} reason={}", coordinators_[index], quote_log_value(reason));
       }
       if (is_registered_) {
+        has_registered = true;
         failed_attempt_count = 0;
         retry_delay = kMinRetryDelay;
       } else if (++failed_attempt_count % coordinators_.size() == 0) {
@@ -60,7 +67,8 @@ double ControlLink::get_timeout_factor() const {
   return transport_.get_delay_monitor().get_extended_timeout(timeout) / timeout;
 }
 
-std::string ControlLink::run_connection(const std::string& address, const std::stop_token& stop) {
+std::string ControlLink::run_connection(const std::string& address, double answer_fraction,
+                                        const std::stop_token& stop) {
   is_registered_ = false;
   const std::unique_ptr<net::Channel> channel = connect(address);
   pb::WorkerMessage outgoing;
@@ -85,7 +93,7 @@ std::string ControlLink::run_connection(const std::string& address, const std::s
       transport_.get_delay_monitor().record_local_delay(lateness);
     }
     const Seconds silence = events.messages.empty() ? now - last_message_time : Seconds(0);
-    if (silence <= get_timeout_fraction(kSilenceFraction * get_timeout_factor())) {
+    if (silence <= get_timeout_fraction((is_registered_ ? kSilenceFraction : answer_fraction) * get_timeout_factor())) {
       if (is_periodic || events.is_heartbeat_requested) send_heartbeat(*channel, is_periodic);
     } else if (coordinators_.size() > 1 || silence > kMaxTimeoutFactor * failure_timeout_) {
       return fmt::format("no message for {:.1f} s", silence.count());

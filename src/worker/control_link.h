@@ -57,8 +57,8 @@ class ControlLink {
     bool is_heartbeat_requested = false;
   };
 
-  // Returns the reason why the connection ended.
-  std::string run_connection(const std::string& address, const std::stop_token& stop);
+  // Waits for the first message for `answer_fraction` of the failure timeout. Returns why the connection ended.
+  std::string run_connection(const std::string& address, double answer_fraction, const std::stop_token& stop);
   std::unique_ptr<net::Channel> connect(const std::string& address);
   Events wait_for_events(Clock::time_point deadline, const std::stop_token& stop);
   // Returns the reason if the connection must end.

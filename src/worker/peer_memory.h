@@ -11,7 +11,7 @@ class PeerMemory {
  public:
   explicit PeerMemory(std::shared_ptr<MemoryArena> arena) : arena_(std::move(arena)) {}
 
-  // Waits until the arena has room. Throws CancelledError.
+  // Waits until the arena has space. Throws CancelledError.
   void resize(std::size_t size, const std::stop_token& stop) {
     const MutexLock lock(mutex_);
     if (withheld_.size() == size) return;

@@ -75,9 +75,9 @@ def test_healthy_cluster_has_no_alert(tmp_path):
     check_firing_alerts(tmp_path, {}, {minute: [] for minute in range(0, 3 * DAY_MINUTES, 59)})
 
 
-@pytest.mark.parametrize("name, changed_series, quiet_minute, firing_minute", CASES)
-def test_alert_fires(tmp_path, name, changed_series, quiet_minute, firing_minute):
-    check_firing_alerts(tmp_path, changed_series, {quiet_minute: [], firing_minute: [name]})
+@pytest.mark.parametrize("name, changed_series, inactive_minute, firing_minute", CASES)
+def test_alert_fires(tmp_path, name, changed_series, inactive_minute, firing_minute):
+    check_firing_alerts(tmp_path, changed_series, {inactive_minute: [], firing_minute: [name]})
 
 
 def test_every_alert_has_a_case():

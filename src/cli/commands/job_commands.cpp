@@ -1,8 +1,8 @@
 #include "cli/breakdown_output.h"
 #include "cli/commands/commands.h"
 #include "cli/job_filter.h"
+#include "cli/job_output.h"
 #include "cli/job_runner.h"
-#include "cli/text_output.h"
 #include "util/error.h"
 
 namespace pipesort::cli {

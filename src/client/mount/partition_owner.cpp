@@ -8,7 +8,7 @@
 namespace pipesort::client {
 namespace {
 
-// A repair that lacks the room or the failure domains for new parity keeps the original listed ahead of its copy.
+// A repair that lacks the space or the failure domains for new parity keeps the original listed ahead of its copy.
 void move_repair_copy_to_front(const pb::DatasetHeader& header, pb::DataFile& file) {
   auto& replicas = *file.mutable_replicas();
   if (header.parity_count() == 0 || std::cmp_less_equal(replicas.size(), std::max(1U, header.replica_count()))) return;

@@ -33,6 +33,32 @@ void CatalogLineage::stage_revision_offset(catalog::RevisionOffset offset) {
   term_.catalog.put(kLineageKey, record_);
 }
 
+void CatalogLineage::observe_etcd_processes(const catalog::EtcdProcesses& processes) {
+  etcd_processes_ = processes.identities;
+  const auto unchanged_count = static_cast<std::size_t>(std::ranges::count_if(
+      record_.etcd_processes(), [&](const std::string& identity) { return etcd_processes_.contains(identity); }));
+  has_etcd_kept_running_ |= 2 * unchanged_count > processes.member_count;
+  stage_etcd_processes();
+  term_.catalog.commit();
+}
+
+// The commit fails if etcd has lost an earlier one of this term.
+void CatalogLineage::stage_etcd_processes() {
+  if (!has_etcd_kept_running_ && !membership_.has_registration_quorum()) return;
+  if (std::ranges::includes(record_.etcd_processes(), etcd_processes_)) return;
+  record_.mutable_etcd_processes()->Assign(etcd_processes_.begin(), etcd_processes_.end());
+  term_.catalog.put(kLineageKey, record_);
+}
+
+// A restore into the same etcd cluster restarts no member, so this and all later leaders need half of the workers.
+void CatalogLineage::discard_etcd_processes() {
+  has_etcd_kept_running_ = false;
+  if (membership_.has_registration_quorum() || record_.etcd_processes().empty()) return;
+  record_.clear_etcd_processes();
+  term_.catalog.put(kLineageKey, record_);
+  term_.catalog.commit();
+}
+
 std::optional<std::string> CatalogLineage::find_refusal(const pb::Registration& registration) {
   const std::string& name = registration.worker();
   Refusal refusal{.seconds = term_.get_seconds()};
@@ -55,6 +81,7 @@ std::optional<std::string> CatalogLineage::find_refusal(const pb::Registration& 
         "new one, or run 'pipesort catalog adopt' to give this catalog the worker",
         name, term_.options.catalog_prefix);
   } else if (!is_outdated()) {
+    discard_etcd_processes();
     reason = fmt::format(
         "worker {} has left the catalog at catalog_prefix={} for one that replaces it: correct the prefix, or back "
         "this catalog up, restore it under a new prefix, and run 'pipesort catalog adopt'",
@@ -98,6 +125,7 @@ bool CatalogLineage::has_left_catalog(const pb::Registration& registration) cons
 }
 
 void CatalogLineage::stage_join(const std::string& worker) {
+  stage_etcd_processes();
   auto& names = *record_.mutable_unjoined_workers();
   const auto name = std::ranges::find(names, worker);
   if (name == names.end()) return;
@@ -122,9 +150,14 @@ void CatalogLineage::require_current_catalog() const {
 
 void CatalogLineage::require_current_tokens() const {
   if (membership_.has_registration_quorum()) return;
-  throw UnavailableError(
-      "the new leader serves this request of a named client only after half of the worker_count={} have registered",
-      membership_.get_workers().size());
+  if (!has_etcd_kept_running_) {
+    throw UnavailableError(
+        "etcd may have been restored, so the new leader serves this request of a named client only after half of the "
+        "worker_count={} have registered",
+        membership_.get_workers().size());
+  }
+  if (!membership_.has_any_registration() || membership_.is_awaiting_workers())
+    throw UnavailableError("the new leader is waiting for the workers");
 }
 
 void CatalogLineage::require_known_workers(const pb::JobRequest& request) const {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "catalog/etcd_processes.h"
 #include "catalog/revision_offset.h"
 #include "coordinator/core/membership.h"
 #include "proto/lineage.pb.h"
@@ -26,6 +27,10 @@ class CatalogLineage {
   // Call it at the start of the term. Marks the catalog as outdated if `offset` has risen since the previous term.
   void stage_revision_offset(catalog::RevisionOffset offset);
 
+  // `processes` must have been read after the catalog. If most members of etcd still run the processes that an earlier
+  // leader has stored, no volume has been restored since, because each commit has reached one of those members.
+  void observe_etcd_processes(const catalog::EtcdProcesses& processes);
+
   // Returns why the worker may not join. Throws LeadershipLost if it shows that the catalog is outdated.
   std::optional<std::string> find_refusal(const pb::Registration& registration);
   // Call it after the worker has registered.
@@ -33,8 +38,9 @@ class CatalogLineage {
 
   // Throws UnavailableError if the catalog is outdated, or if this leader has only refused workers.
   void require_current_catalog() const;
-  // Throws UnavailableError until half of the catalog's workers have shown that its list of tokens is current. One
-  // of them then knows any revocation that has reached most workers.
+  // Throws UnavailableError until the list of tokens is known to be current. That takes half of the catalog's workers,
+  // one of which knows any revocation that has reached most of them. If etcd has kept running, it takes one worker,
+  // after the others have had a failure timeout to reveal that they have left this catalog.
   void require_current_tokens() const;
   // Throws RefusedError for an import that could omit the files of a worker that the catalog does not know.
   void require_known_workers(const pb::JobRequest& request) const;
@@ -56,6 +62,8 @@ class CatalogLineage {
   bool is_outdated() const { return record_.min_outdated_revision() != 0; }
   void end_term_if_outdated(const std::string& worker, const pb::StoredLeader& leader);
   bool has_left_catalog(const pb::Registration& registration) const;
+  void stage_etcd_processes();
+  void discard_etcd_processes();
   // Those of the workers that have tried to register within the failure timeout.
   std::vector<const Refusal*> list_refusals() const;
   void check_worker_count(std::uint32_t worker_count) const;
@@ -63,6 +71,10 @@ class CatalogLineage {
   TermState& term_;
   const Membership& membership_;
   pb::LineageRecord record_;
+  // The latest identities that observe_etcd_processes() has received.
+  std::set<std::string> etcd_processes_;
+  // Most members of etcd have run since a leader knew the list of tokens to be current.
+  bool has_etcd_kept_running_ = false;
   // By worker.
   std::map<std::string, Refusal> refusals_;
 };

@@ -31,7 +31,7 @@ ClientTable::ClientTable(TermState& term, Membership& membership, catalog::Catal
 }
 
 // The catalog knows only the newest used token of each name, so the range has to stand for all others. A catalog that
-// no worker has joined is new, and may have taken the place of one with revocations.
+// no worker has joined is new, and may have replaced one with revocations.
 void ClientTable::stage_upgrade() {
   const bool is_new = membership_.get_workers().empty();
   const std::int64_t unix_ms = term_.environment.get_unix_ms();

@@ -19,7 +19,7 @@ class ResumableJobContext : public virtual JobContext {
   // For a job without tasks. Returns whether it has a memory budget, and otherwise queues it for one. A preempted job
   // loses its budget here.
   virtual bool try_acquire_budget() = 0;
-  // For a job without tasks. Gives up its memory budget and its place in the queue for one. It keeps its reserved
+  // For a job without tasks. Releases its memory budget and its position in the queue for one. It keeps its reserved
   // space.
   virtual void release_budget() = 0;
   // For a job without tasks other than holders. Lets a repair of its input use the memory beside the buckets, if that

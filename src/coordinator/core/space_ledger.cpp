@@ -11,7 +11,7 @@ namespace pipesort::coordinator {
 namespace {
 
 constexpr std::size_t kMaxListedDiskCount = 256;
-// A disk that a job would fill to the last byte counts as full, because checksum files and metadata need room too.
+// A disk that a job would fill to the last byte counts as full, because checksum files and metadata need space too.
 constexpr std::uint64_t kMinHeadroomBytes = 256 * kKiB;
 constexpr std::uint64_t kRequiredBytesPerHeadroomByte = 256;
 

@@ -37,8 +37,8 @@ class SpaceLedger {
   // Returns what a job requires if it writes nothing to `full_disks`, or nothing if it cannot run without them.
   using SpacePlanner = std::function<std::optional<SpaceRequirement>(const DiskIdSet& full_disks)>;
 
-  // Returns the disks that the job must leave out so that each of the others has room for its share. The result is
-  // empty if all disks have room, and if leaving out disks does not help: the reservation then names the short ones.
+  // Returns the disks that the job must leave out so that each of the others has space for its share. The result is
+  // empty if all disks have space, and if leaving out disks does not help: the reservation then names the short ones.
   DiskIdSet find_full_disks(const std::string& job_id, const SpacePlanner& plan_space) const;
 
   // Returns the workers without the available bytes that the jobs other than `job_id` have reserved.

@@ -29,7 +29,7 @@ bool is_superfluous(const Dataset& dataset, std::uint64_t file_id, const WorkerI
          !improves_spread(spread, holder, replica_count);
 }
 
-// A manifest lists one replica for each worker, so an unusable one on another disk gives way to `replica`.
+// A manifest lists one replica for each worker, so an unusable one on another disk is replaced by `replica`.
 bool needs_replica(const Dataset& dataset, const pb::DataFile& file, const pb::Replica& replica,
                    const WorkerMap& workers) {
   if (!is_disk_reachable(workers, replica)) return false;

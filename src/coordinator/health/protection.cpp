@@ -41,7 +41,7 @@ int Protection::get_parity_tolerance(std::uint64_t file_id) const {
 }
 
 const pb::DamagedFile* Protection::find_counted_damage(std::uint64_t file_id, const pb::Replica& replica) const {
-  // No file has this ID, so the filter judges only the worker and the disk.
+  // No file has this ID, so the filter checks only the worker and the disk.
   constexpr std::uint64_t kNoFileId = 0;
   const pb::DamagedFile* damage = find_replica_damage(workers_, file_id, replica);
   return damage != nullptr && is_counted_(kNoFileId, replica) ? damage : nullptr;

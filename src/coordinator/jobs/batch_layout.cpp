@@ -47,7 +47,7 @@ class BatchPlacer {
     mean_load_ = record_count / static_cast<double>(disk_count);
   }
 
-  // Returns false if no holder has room.
+  // Returns false if no holder has space.
   bool try_assign_holder(OutputBatch& batch) {
     std::optional<std::uint32_t> best_index;
     for (const DiskId& holder : batch.holders) {

@@ -18,11 +18,11 @@ struct OutputSegment {
   std::uint64_t max_record_count = 0;
   // Of the segment's records in the estimate. It is zero for a spare segment.
   std::uint64_t expected_record_count = 0;
-  // Its files have room for so many more, so that a busy disk can leave its share to the others.
+  // Its files have space for so many more, so that a busy disk can leave its share to the others.
   std::uint64_t slack_record_count = 0;
   // Where the next attempt writes it.
   std::vector<pb::DataFile> files = {};
-  // Present while its files are believed to be on their disks.
+  // Present while its files are assumed to be on their disks.
   std::optional<pb::Partition> written = {};
 
   std::uint64_t get_max_stripe_record_count() const;
@@ -47,11 +47,11 @@ struct OutputBatch {
 };
 
 // Keeps the segments up to the last one that is written, and adds others of about `segment_record_count`. Together they
-// have room for the batch's records, or unless those are counted, for `margin` times as many.
+// have space for the batch's records, or unless those are counted, for `margin` times as many.
 void cut_output_segments(OutputBatch& batch, std::uint64_t segment_record_count, double margin);
 
 // Chooses the reader of each batch, and the disks of its unwritten segments, so that all disks get about as much. A
-// batch stays with a holder as far as that has room. Otherwise another worker reads it, so that only its input crosses
+// batch stays with a holder as far as that has space. Otherwise another worker reads it, so that only its input crosses
 // the network, and a batch that is too large for any worker is written to the disks of several. Returns the fraction of
 // the records that are so written, and leaves `batches` in the order in which to read them.
 double place_output_batches(std::span<OutputBatch*> batches, const ReplicaPlacement& placement,

@@ -19,7 +19,7 @@ constexpr double kStreamBytesPerSecond = 200e6;
 constexpr std::uint64_t kBatchesPerDisk = 4;
 // Each batch writes and syncs a file on each disk of its reader.
 constexpr std::uint64_t kMinBatchBytes = 8 * kMiB;
-// The multiples of the estimate for which space is reserved, in order of preference. Without room for either, the
+// The multiples of the estimate for which space is reserved, in order of preference. If neither fits, the
 // records are first counted.
 constexpr double kPreferredMargin = 2;
 constexpr double kMinMargin = 1.25;
@@ -158,8 +158,8 @@ bool BatchOutput::place_within_space() {
     context_.reserve_space(space);
     // Streams drift apart, and a unit that finds no others for its row gets parity of its own.
     // The margin of an even output covers that.
-    const bool has_room = factor >= 1 + header_.parity_count() || (options_.is_even && margin >= kMinMargin);
-    return header_.parity_count() > 0 && spread_fraction <= kMaxSpreadFractionWithParity && has_room;
+    const bool has_space = factor >= 1 + header_.parity_count() || (options_.is_even && margin >= kMinMargin);
+    return header_.parity_count() > 0 && spread_fraction <= kMaxSpreadFractionWithParity && has_space;
   }
   return false;
 }
@@ -229,7 +229,7 @@ bool BatchOutput::record_result(const std::string& worker, const pb::BatchResult
     return false;
   }
   if (result.record_count() > max_record_count_) {
-    throw InsufficientSpaceError("{} have over record_count={} records, more than all disks have room for", subject,
+    throw InsufficientSpaceError("{} have over record_count={} records, more than fit on all disks", subject,
                                  max_record_count_);
   }
   bool has_changed = batch.is_counted && batch.record_count != result.record_count();

@@ -45,7 +45,7 @@ class BatchOutput {
   void exclude_worker(const std::string& worker);
   // `total_bytes` is what the tasks are expected to report as processed.
   double get_write_progress(std::uint64_t total_bytes) const;
-  // What all disks have room for.
+  // What all disks have space for.
   std::uint64_t get_max_record_count() const { return max_record_count_; }
 
   JobContext& context_;

@@ -11,7 +11,7 @@
 namespace pipesort::coordinator {
 namespace {
 
-// Files on fallback targets have no reservation, so such a disk needs room for this multiple of its own files.
+// Files on fallback targets have no reservation, so such a disk needs space for this multiple of its own files.
 constexpr std::uint64_t kFallbackSpaceFactor = 2;
 
 bool contains_disk(const ReplicaPlacement& placement, const pb::Replica& disk) {

@@ -26,7 +26,7 @@ class Ingest {
   // The state of one of files_.
   struct Copy {
     std::uint64_t file_id = 0;
-    // Present while the file is believed to be on its target.
+    // Present while the file is assumed to be on its target.
     std::optional<record::Tally> tally;
     // Of a compressed file, with the tally.
     std::optional<pb::FrameLayout> frames;

@@ -17,7 +17,7 @@ namespace {
 constexpr std::size_t kMaxTriedHolderCount = 3;
 // The open rows of the parity accumulators absorb a smaller difference.
 constexpr double kMinBottleneckFactor = 1.05;
-// Of a rack's bytes. Fewer moved bytes need no room on its uplink.
+// Of a rack's bytes. Fewer moved bytes need no bandwidth on its uplink.
 constexpr double kMinMovedFraction = 0.01;
 // The rest lets the moved files catch up with the lead that the other disks start with.
 constexpr double kMaxUplinkUtilization = 0.9;
@@ -91,7 +91,7 @@ void place_within_group(std::vector<MovingFile>& files, std::vector<TargetDisk*>
   });
 }
 
-// Each rack with room takes its files at regular intervals from the rest, in the order of their ranks.
+// Each rack with space takes its files at regular intervals from the rest, in the order of their ranks.
 void place_across_racks(std::vector<MovingFile> files, const std::vector<TargetDisk*>& disks) {
   std::map<std::string_view, std::vector<TargetDisk*>> disks_by_rack;
   for (TargetDisk* disk : disks) disks_by_rack[disk->worker->rack].push_back(disk);
@@ -146,7 +146,7 @@ std::vector<std::uint64_t> choose_end_ordinals(const std::vector<ImportSource>& 
 
 double divide_or_zero(double bytes, double rate) { return rate > 0 ? bytes / rate : 0; }
 
-// Returns the time of the busiest uplink that carries moved files. Unless the pace leaves them room, the many
+// Returns the time of the busiest uplink that carries moved files. Unless the pace leaves them bandwidth, the many
 // connections of the parity take its bandwidth, and the few disks that wait for those files finish long after the rest.
 double estimate_uplink_seconds(std::span<const IngestFile> files, std::size_t record_size, const WorkerMap& workers) {
   struct RackBytes {

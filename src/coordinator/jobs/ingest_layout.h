@@ -41,8 +41,8 @@ std::vector<IngestFile> cut_ingest_files(const std::vector<ImportSource>& source
                                          const ReplicaPlacement& placement);
 
 // Sets the targets and ranks, so that no disk gets more files than its share, rounded up. A file stays on the disk of
-// most of its records if that has room, or else on their worker, or else in their rack. The files that leave a disk get
-// evenly spaced ranks, so that it has a constant load.
+// most of its records if that has space, or else on their worker, or else in their rack. The files that leave a disk
+// get evenly spaced ranks, so that it has a constant load.
 void place_ingest_files(std::span<IngestFile* const> files, const ReplicaPlacement& placement,
                         const WorkerMap& workers);
 

@@ -10,7 +10,7 @@
 namespace pipesort::coordinator {
 namespace {
 
-// Returns the disks that have no room for the largest index.
+// Returns the disks that have no space for the largest index.
 DiskIdSet select_full_disks(const pb::Manifest& manifest, const WorkerMap& workers) {
   std::uint64_t byte_count = 0;
   for (const pb::Partition& partition : manifest.partitions()) {
@@ -21,7 +21,7 @@ DiskIdSet select_full_disks(const pb::Manifest& manifest, const WorkerMap& worke
   DiskIdSet full_disks;
   for (const WorkerInfo* worker : list_writable_workers(workers)) {
     for (const std::uint32_t disk_index : worker->list_writable_disks({})) {
-      if (!space.has_room({worker->name, disk_index}, byte_count)) full_disks.emplace(worker->name, disk_index);
+      if (!space.has_space({worker->name, disk_index}, byte_count)) full_disks.emplace(worker->name, disk_index);
     }
   }
   return full_disks;

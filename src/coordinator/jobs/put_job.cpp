@@ -4,7 +4,9 @@
 #include <unordered_set>
 
 #include "coordinator/jobs/create_job.h"
+#include "coordinator/jobs/put_commit.h"
 #include "coordinator/jobs/second_replicas.h"
+#include "coordinator/jobs/unwritten_space.h"
 #include "coordinator/protection/encoding_tasks.h"
 #include "coordinator/protection/pre_commit.h"
 #include "coordinator/protection/rack_protection.h"
@@ -17,19 +19,17 @@
 #include "record/sort_key.h"
 #include "storage/copied_files.h"
 #include "storage/files/manifest_layout.h"
-#include "storage/files/storage_context.h"
 #include "storage/input_selection.h"
 #include "util/json.h"
 #include "util/numeric.h"
-#include "util/random_id.h"
 
 namespace pipesort::coordinator {
 namespace {
 
 // In one request.
 constexpr int kMaxAllocatedFileCount = 4096;
-// Parity is encoded after the upload. Until then a second replica protects the files, if that leaves ample room for the
-// parity.
+// Parity is encoded after the upload. Until then a second replica protects the files, if that leaves ample space for
+// the parity.
 constexpr std::uint32_t kParityUploadReplicaCount = 2;
 constexpr std::uint64_t kFreeBytesPerDuplicatedByte = 6;
 // A stream has no reservation, so it asks for the space of the second replicas before it needs that. Half of
@@ -59,43 +59,6 @@ std::uint64_t choose_stream_file_bytes(std::uint64_t allocated_bytes, std::size_
       std::max({kClientBufferBytes / disk_count, kMinEfficientFileBytes, allocated_bytes / kLongStreamFileCount});
   return std::clamp(allocated_bytes / (kFilesPerDisk * disk_count), kMinFileBytes, std::min(max_bytes, kMaxFileBytes));
 }
-
-// The bytes that a job has allocated on each disk, and by which the disk's available bytes have not fallen yet.
-class UnwrittenSpace {
- public:
-  void add_file(const WorkerMap& workers, const DiskId& disk, std::uint64_t byte_count) {
-    const Account initial{.initial_available_bytes = get_available_bytes(workers, disk)};
-    accounts_.try_emplace(disk, initial).first->second.allocated_bytes += byte_count;
-  }
-
-  std::uint64_t get_bytes(const WorkerMap& workers, const DiskId& disk) const {
-    const auto entry = accounts_.find(disk);
-    if (entry == accounts_.end()) return 0;
-    const auto [initial_bytes, allocated_bytes] = entry->second;
-    const std::uint64_t written_bytes = initial_bytes - std::min(initial_bytes, get_available_bytes(workers, disk));
-    return allocated_bytes - std::min(allocated_bytes, written_bytes);
-  }
-
-  std::uint64_t sum_bytes(const WorkerMap& workers) const {
-    std::uint64_t byte_count = 0;
-    for (const auto& [disk, account] : accounts_) byte_count += get_bytes(workers, disk);
-    return byte_count;
-  }
-
- private:
-  struct Account {
-    std::uint64_t initial_available_bytes = 0;
-    std::uint64_t allocated_bytes = 0;
-  };
-
-  static std::uint64_t get_available_bytes(const WorkerMap& workers, const DiskId& disk) {
-    // The worker may have returned with fewer disks.
-    const std::vector<pb::DiskStatus>& disks = workers.at(disk.first).disks;
-    return disk.second < disks.size() ? disks[disk.second].available_bytes() : 0;
-  }
-
-  std::map<DiskId, Account> accounts_;
-};
 
 // Allocates files for a client that writes them to the workers, and commits the files that the client reports. Each
 // file is one partition.
@@ -189,7 +152,7 @@ class PutJob final : public Job {
 
   void commit_put(const pb::PutCommitRequest& request) override {
     if (is_committing_) return;
-    validate_commit(request);
+    validate_put_commit(request_, request);
     is_committing_ = true;
     storage::merge_skipped_paths(skipped_, request.skipped(), "");
     for (const pb::CopiedFile& file : request.copied_files()) {
@@ -225,7 +188,7 @@ class PutJob final : public Job {
            context_.get_space_ledger().sum_other_reservations(context_.get_job_id()) > 0;
   }
 
-  // Spreads `byte_count` evenly over the workers, and leaves out the disks that have no room for their share.
+  // Spreads `byte_count` evenly over the workers, and leaves out the disks that have no space for their share.
   SpaceRequirement plan_even_space(std::uint64_t byte_count) const {
     const auto plan_space = [byte_count](const ReplicaPlacement& placement) {
       SpaceRequirement space;
@@ -243,14 +206,14 @@ class PutJob final : public Job {
     return plan_space(make_placement(context_.get_workers(), unneeded_workers_, full_disks));
   }
 
-  bool has_room(std::uint64_t byte_count) const {
+  bool has_space(std::uint64_t byte_count) const {
     return context_.get_space_ledger().get_space_factor(context_.get_job_id(), plan_even_space(byte_count)) >= 1;
   }
 
   // `byte_count` is the size of all files so far and of the next ones. All puts share one limit.
   void update_duplication(std::uint64_t byte_count) {
     const std::uint64_t total_bytes = usage_->byte_count - second_replicas_.get_byte_count() + byte_count;
-    is_duplicating_ = has_room(total_bytes * kFreeBytesPerDuplicatedByte);
+    is_duplicating_ = has_space(total_bytes * kFreeBytesPerDuplicatedByte);
     if (is_duplicating_) second_replicas_.set_byte_count(byte_count);
   }
 
@@ -259,8 +222,8 @@ class PutJob final : public Job {
     // The deletions have raised the available bytes, so the written files would count as unwritten.
     if (release_request_seconds_ && !std::exchange(has_waited_for_release_, true)) unwritten_space_ = {};
     const std::uint64_t unreserved_bytes = usage_->byte_count - usage_->reserved_byte_count;
-    if (usage_->byte_count == 0 || has_room(unwritten_space_.sum_bytes(context_.get_workers()) + byte_count +
-                                            kMinFreeBytesPerDuplicatedByte * unreserved_bytes)) {
+    if (usage_->byte_count == 0 || has_space(unwritten_space_.sum_bytes(context_.get_workers()) + byte_count +
+                                             kMinFreeBytesPerDuplicatedByte * unreserved_bytes)) {
       return;
     }
     usage_->request_release(context_.get_seconds());
@@ -285,7 +248,7 @@ class PutJob final : public Job {
     const double parity_fraction = plan::estimate_parity_fraction(std::max<std::size_t>(
         make_placement(context_.get_workers(), unneeded_workers_).get_domain_count(), header_.parity_count() + 1));
     const auto stored_bytes = static_cast<double>(storage::sum_stored_sizes(uploaded_));
-    return !has_room(static_cast<std::uint64_t>(kParitySpaceMargin * parity_fraction * stored_bytes));
+    return !has_space(static_cast<std::uint64_t>(kParitySpaceMargin * parity_fraction * stored_bytes));
   }
 
   // The workers' available bytes must include the files first. The report of an empty task brings them.
@@ -340,7 +303,7 @@ class PutJob final : public Job {
     return dropped_count == file_ids.size();
   }
 
-  // The plan of the parity takes memory in proportion to the files' sizes, for which there is only the client's word.
+  // The plan of the parity takes memory in proportion to the files' sizes, which only the client has reported.
   void confirm_file_sizes(pb::Manifest manifest) {
     manifest.mutable_header()->set_dataset_id(context_.get_output_dataset_id());
     confirmations_.run(
@@ -396,7 +359,7 @@ class PutJob final : public Job {
       add_required_space(first_replica_space, replicas.front(), file_bytes);
       for (const pb::Replica& replica : replicas) add_required_space(upload_space, replica, file_bytes);
     }
-    // Each disk needs room for the upload, and for the published dataset, which has parity instead of second replicas.
+    // Each disk needs space for the upload, and for the published dataset, which has parity instead of second replicas.
     for (const auto& [worker, encoded_bytes] :
          add_rack_parity_space(header_, placement, context_.get_workers(), std::move(first_replica_space))) {
       std::vector<std::uint64_t>& disk_bytes = upload_space[worker];
@@ -407,7 +370,7 @@ class PutJob final : public Job {
     return upload_space;
   }
 
-  // A stream has no reservation, so each of its files needs room beside those that are still on their way.
+  // A stream has no reservation, so each of its files needs space beside those that are still on their way.
   SpaceRequirement plan_stream_space(const ReplicaPlacement& placement, const pb::PutAllocationRequest& request) const {
     SpaceRequirement space;
     DiskIdSet disks;
@@ -464,42 +427,6 @@ class PutJob final : public Job {
     Uint128 record_count = allocated_bytes_ / request_.record_size();
     for (const std::uint64_t count : request.record_counts()) record_count += count;
     validate_dataset_size("put", record_count, request_.record_size());
-  }
-
-  void validate_frames(const pb::DataFile& file) const {
-    if (file.has_frames() != request_.compress()) {
-      throw InvalidInputError("put has compress={}, but file {} has {}frames", request_.compress(),
-                              format_id(file.id()), file.has_frames() ? "" : "no ");
-    }
-    try {
-      if (file.has_frames())
-        storage::make_file_info(/*dataset_id=*/0, file.id(), request_.record_size(), file).get_framed_shape();
-    } catch (const CorruptionError& error) {
-      throw InvalidInputError("put file {}: {}", format_id(file.id()), error.what());
-    }
-  }
-
-  void validate_commit(const pb::PutCommitRequest& request) const {
-    std::unordered_set<std::uint64_t> file_ids;
-    Uint128 record_count = 0;
-    for (const pb::DataFile& file : request.files()) {
-      if (!file_ids.insert(file.id()).second) throw InvalidInputError("put lists file {} twice", format_id(file.id()));
-      record_count += file.record_count();
-      validate_frames(file);
-      std::set<std::string> holders;
-      for (const pb::Replica& replica : file.replicas()) {
-        if (!replica.has_imported()) holders.insert(replica.worker());
-      }
-      if (holders.empty() || std::ssize(holders) != file.replicas_size()) {
-        throw InvalidInputError("put file {} needs managed replicas on distinct workers, but has replica_count={}",
-                                format_id(file.id()), file.replicas_size());
-      }
-    }
-    validate_dataset_size("put", record_count, request_.record_size());
-    if (record_count != request.tally().record_count()) {
-      throw InvalidInputError("put files have record_count={}, but the tally has record_count={}", record_count,
-                              request.tally().record_count());
-    }
   }
 
   pb::PutRequest request_;

@@ -14,6 +14,16 @@ constexpr double kMaxProgress = 0.99;
 
 }  // namespace
 
+pb::JobEvent& append_job_event(pb::JobStatus& status) {
+  if (status.events_size() >= kMaxEventCount) {
+    constexpr int kGapIndex = kMaxEventCount / 2;
+    const std::uint32_t omitted_event_count = status.events(kGapIndex).omitted_event_count() + 1;
+    status.mutable_events()->DeleteSubrange(kGapIndex, 1);
+    status.mutable_events(kGapIndex)->set_omitted_event_count(omitted_event_count);
+  }
+  return *status.add_events();
+}
+
 double JobReporter::get_elapsed_seconds() const {
   // The clock of this leader may be behind that of the previous one.
   const std::int64_t elapsed_ms = cluster_.term.environment.get_unix_ms() - status_.submitted_unix_ms();
@@ -49,9 +59,7 @@ void JobReporter::set_phase(const std::string& phase) {
 
 void JobReporter::add_event(const std::string& kind, const std::string& message) {
   ++(*status_.mutable_counters())[kind];
-  // The first events show the cause, and the last ones the present state.
-  if (status_.events_size() >= kMaxEventCount) status_.mutable_events()->DeleteSubrange(kMaxEventCount / 2, 1);
-  pb::JobEvent& event = *status_.add_events();
+  pb::JobEvent& event = append_job_event(status_);
   event.set_elapsed_seconds(get_elapsed_seconds());
   event.set_kind(kind);
   event.set_message(message);

@@ -14,7 +14,11 @@ struct QueueWait {
   bool is_lower_bound = false;
 };
 
-// Maintains what users see of one job's course: its phases, events, slowdowns, progress and remaining time.
+// Returns a new last event of `status`. A full list omits one of the middle, because the first events show the cause,
+// and the latest ones the present state.
+pb::JobEvent& append_job_event(pb::JobStatus& status);
+
+// Maintains what users see of one job: its phases, events, slowdowns, progress and remaining time.
 class JobReporter {
  public:
   // `record` must outlive this object.

@@ -222,18 +222,19 @@ bool JobScheduler::schedule_jobs() {
   return has_changed || move_repair_to_reserve() || preempt_for_deadline();
 }
 
-JobRunner* JobScheduler::choose_victim(const JobRunner& job) const {
+JobRunner* JobScheduler::choose_preempted_job(const JobRunner& job) const {
   const std::optional<std::size_t> demand_bytes = job.get_reserve_demand(reserve_bytes_);
   const std::size_t free_bytes = get_free_reserve_bytes();
-  JobRunner* victim = nullptr;
+  JobRunner* preempted_job = nullptr;
   for (JobRunner* other : jobs_) {
     if (!other->has_budget() || !is_preemptible(*other)) continue;
-    const bool makes_room =
+    const bool frees_budget =
         demand_bytes ? free_bytes < *demand_bytes && *demand_bytes <= free_bytes + other->get_budget().reserve_bytes()
                      : other->has_main_pool();
-    if (makes_room && ranks_.at(other) < ranks_.at(victim != nullptr ? victim : &job)) victim = other;
+    if (frees_budget && ranks_.at(other) < ranks_.at(preempted_job != nullptr ? preempted_job : &job))
+      preempted_job = other;
   }
-  return victim;
+  return preempted_job;
 }
 
 std::map<const JobRunner*, JobRunner*> JobScheduler::find_next_jobs() const {
@@ -274,13 +275,13 @@ bool JobScheduler::preempt_for_deadline() {
     if (job->get_request().deadline_seconds() == 0 || !job->is_waiting_for_budget()) continue;
     if (next_jobs.empty()) next_jobs = find_next_jobs();
     if (next_jobs.empty()) return false;
-    JobRunner* const victim = next_jobs.contains(job) ? choose_victim(*next_jobs.at(job)) : nullptr;
+    JobRunner* const preempted_job = next_jobs.contains(job) ? choose_preempted_job(*next_jobs.at(job)) : nullptr;
     // A preempted sort keeps its space.
-    if (victim == nullptr || lacks_space(*next_jobs.at(job))) continue;
+    if (preempted_job == nullptr || lacks_space(*next_jobs.at(job))) continue;
     if (waits.empty()) waits = estimate_waits();
     if (!would_miss_deadline(job->get_status(waits.at(job)))) continue;
     next_jobs.at(job)->mark_urgent();
-    victim->preempt(job->get_requested_job_id());
+    preempted_job->preempt(job->get_requested_job_id());
     return true;
   }
   return false;

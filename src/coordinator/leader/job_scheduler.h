@@ -42,7 +42,7 @@ class JobScheduler {
   // for which `waiting_job` waits. Returns whether it has granted any.
   bool grant_budgets_to_puts(JobRunner& waiting_job, const SpaceLedger& claimed_space);
   // Returns a job of lower rank without which `job` could run, or null.
-  JobRunner* choose_victim(const JobRunner& job) const;
+  JobRunner* choose_preempted_job(const JobRunner& job) const;
   // Returns for each job the one that needs a budget first: itself, or one for whose output it waits. It may have none.
   std::map<const JobRunner*, JobRunner*> find_next_jobs() const;
   // Whether `job` would still lack disk space if it got a budget now.

@@ -9,7 +9,7 @@
 namespace pipesort::coordinator {
 
 // Submits a repair job of the lowest priority for the datasets that have lacked protection for the repair delay. The
-// delay of a dataset doubles after each repair that leaves it lacking. A scrub gives way to any other repair.
+// delay of a dataset doubles after each repair that leaves it lacking. A scrub is interrupted by any other repair.
 class RepairTrigger {
  public:
   RepairTrigger(const ClusterState& cluster, JobQueue& queue) : cluster_(cluster), queue_(queue) {}

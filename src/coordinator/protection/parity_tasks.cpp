@@ -196,7 +196,7 @@ class RebuildPlanner {
       const std::uint64_t added_data_bytes = conflict_count == 0 && is_data ? received_bytes_[worker->name] : 0;
       for (const std::uint32_t disk_index : worker->list_writable_disks({})) {
         const DiskId disk{worker->name, disk_index};
-        if (!space_.has_room(disk, byte_count)) continue;
+        if (!space_.has_space(disk, byte_count)) continue;
         const bool is_avoided = avoided_workers_.contains(worker->name) || slow_disks_.contains(disk);
         const Cost cost{avoided_disks_.contains(disk),
                         worker != partition_holder,

@@ -30,7 +30,7 @@ struct PreCommitResult {
 // workers allow. Then all holders confirm their files, which is the only round trip if nothing is missing. It starts
 // over if a holder is lost or restarts, and replaces the replicas of a holder whose confirmations keep failing.
 //
-// With too few live failure domains, or workers that cannot reach each other or have no room for parity, it accepts
+// With too few live failure domains, or workers that cannot reach each other or have no space for parity, it accepts
 // less protection, and records an event. Output that replaces a dataset never has less than that dataset, unless the
 // request asks for less. Destruction releases its tasks.
 class PreCommit {
@@ -48,7 +48,7 @@ class PreCommit {
   // its failed disk as it writes in a few seconds.
   void allow_scattered_partitions() { may_scatter_partitions_ = true; }
 
-  // For a job whose source remains, so that it can be repeated: it fails if the disks have no room for all parity.
+  // For a job whose source remains, so that it can be repeated: it fails if the disks have no space for all parity.
   void require_space_for_parity() { requires_space_for_parity_ = true; }
 
   // `manifest` is the job's output, with record_size and replica_count set. `on_done` may destroy this object or call

@@ -22,7 +22,7 @@ class TargetChooser {
                     make_placement(workers, avoided_workers, avoided_disks), make_placement(workers, {}, avoided_disks),
                     make_placement(workers)} {}
 
-  // Returns nothing if no disk outside `used_domains` and source.avoided_rack has room. If there is such a disk, it
+  // Returns nothing if no disk outside `used_domains` and source.avoided_rack has space. If there is such a disk, it
   // then sets `shortage`. Unless `required_worker` is empty, only its disks count.
   std::optional<pb::Replica> choose_target(const CopySource& source, const std::vector<std::string>& used_domains,
                                            std::string& shortage, const std::string& required_worker = {}) {
@@ -31,7 +31,7 @@ class TargetChooser {
         const PlacementNode& node = placement.get_nodes()[candidate.node_index];
         return (required_worker.empty() || node.name == required_worker) &&
                (source.avoided_rack.empty() || node.rack != source.avoided_rack) &&
-               space_.has_room({node.name, candidate.disk_index}, source.byte_count);
+               space_.has_space({node.name, candidate.disk_index}, source.byte_count);
       });
       if (!location) continue;
       pb::Replica target = make_replica(placement, *location);
@@ -119,7 +119,7 @@ std::unordered_map<std::uint64_t, std::string> list_preferred_workers(const pb::
 
 }  // namespace
 
-bool PlannedSpace::has_room(const DiskId& disk, std::uint64_t byte_count) {
+bool PlannedSpace::has_space(const DiskId& disk, std::uint64_t byte_count) {
   const std::uint64_t required_bytes = get_planned_bytes(disk) + byte_count;
   if (required_bytes < get_status(disk).available_bytes()) return true;
   shortage_.emplace(disk, required_bytes);

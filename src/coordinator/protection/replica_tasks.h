@@ -35,10 +35,10 @@ class PlannedSpace {
  public:
   explicit PlannedSpace(const WorkerMap& workers) : workers_(workers) {}
 
-  bool has_room(const DiskId& disk, std::uint64_t byte_count);
+  bool has_space(const DiskId& disk, std::uint64_t byte_count);
   void add_file(const DiskId& disk, std::uint64_t byte_count);
 
-  // Describes a disk without room that was tried after the latest add_file(). Empty if there is none.
+  // Describes a disk without space that was tried after the latest add_file(). Empty if there is none.
   std::string describe_shortage() const;
 
  private:
@@ -56,7 +56,7 @@ struct CopyPlan {
   TaskSpecs specs;
   SpaceRequirement space;
   std::uint64_t byte_count = 0;
-  // Not empty if some copy is left out because no disk has room for it.
+  // Not empty if some copy is left out because no disk has space for it.
   std::string space_shortage;
   // Some file goes to a failure domain that has another column of its parity groups, which then need encoding again.
   bool has_target_in_own_group = false;

@@ -2,40 +2,34 @@
 
 #include "coordinator/core/catalog_lineage.h"
 #include "coordinator/core/client_table.h"
-#include "util/json.h"
+#include "coordinator/server/route_support.h"
 
 namespace pipesort::coordinator {
 namespace {
 
-template <typename Function>
-HttpResponse respond_with_result(LeaderState& state, Function function) {
-  return {format_json(state.call(function))};
-}
-
 HttpResponse create_token(LeaderState& state, const HttpRequest& request) {
   const auto token = parse_json<pb::CreateTokenRequest>(request.body);
   request.audit.add_field("request", format_json(token));
-  return respond_with_result(
-      state, [&](Coordinator& leader) { return leader.get_clients().create_token(request.path_parameter, token); });
+  return respond(state,
+                 [&](Coordinator& leader) { return leader.get_clients().create_token(request.path_parameter, token); });
 }
 
 HttpResponse revoke_client(LeaderState& state, const HttpRequest& request) {
   if (!request.body.empty()) parse_json<pb::RevokeRequest>(request.body);
-  return respond_with_result(state, [&](Coordinator& leader) { return leader.revoke_client(request.path_parameter); });
+  return respond(state, [&](Coordinator& leader) { return leader.revoke_client(request.path_parameter); });
 }
 
 HttpResponse list_clients(LeaderState& state, const HttpRequest& /*request*/) {
-  return respond_with_result(state, [](Coordinator& leader) { return leader.get_clients().list_clients(); });
+  return respond(state, [](Coordinator& leader) { return leader.get_clients().list_clients(); });
 }
 
 HttpResponse get_catalog_status(LeaderState& state, const HttpRequest& /*request*/) {
-  return respond_with_result(state, [](Coordinator& leader) { return leader.get_lineage().get_status(); });
+  return respond(state, [](Coordinator& leader) { return leader.get_lineage().get_status(); });
 }
 
 HttpResponse adopt_workers(LeaderState& state, const HttpRequest& request) {
   const auto adoption = parse_json<pb::AdoptRequest>(request.body);
-  state.call([&](Coordinator& leader) { leader.get_lineage().adopt_workers(adoption.worker_count()); });
-  return {"{}"};
+  return respond(state, [&](Coordinator& leader) { leader.get_lineage().adopt_workers(adoption.worker_count()); });
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include "catalog/compaction.h"
 #include "catalog/etcd_catalog_store.h"
+#include "catalog/etcd_processes.h"
+#include "coordinator/core/catalog_lineage.h"
 #include "coordinator/server/isolation_monitor.h"
 #include "coordinator/server/worker_connections.h"
 #include "net/transport/delay_monitor.h"
@@ -109,6 +111,12 @@ void drive_state_machine(const CoordinatorConfig& config, const catalog::Leaders
     connections.close_all();
     throw UnavailableError("the lease was not renewed within election_timeout={}s",
                            config.catalog.election_timeout.count());
+  });
+  threads.spawn("etcd-processes", [&](const std::stop_token& stop) {
+    const auto on_processes = [&](const catalog::EtcdProcesses& processes) {
+      state.call([&](Coordinator& leader) { leader.get_lineage().observe_etcd_processes(processes); });
+    };
+    catalog::watch_etcd_processes(config.catalog.etcd, on_processes, stop);
   });
   if (config.compaction_interval.count() > 0) {
     threads.spawn("compaction", [&](const std::stop_token& stop) {

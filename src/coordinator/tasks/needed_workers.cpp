@@ -14,7 +14,7 @@ namespace {
 // A worker gets this part of the reserve's size. Its disks need about a tenth of a second for that.
 constexpr std::size_t kReserveBytesPerAssignedByte = 8;
 
-bool has_room(const WorkerInfo& worker, std::uint64_t byte_count) {
+bool has_space(const WorkerInfo& worker, std::uint64_t byte_count) {
   return std::ranges::all_of(worker.list_writable_disks({}), [&](std::uint32_t disk_index) {
     return worker.disks[disk_index].available_bytes() >= byte_count;
   });
@@ -57,7 +57,7 @@ std::set<std::string> list_unneeded_workers(const WorkerMap& workers, std::vecto
   for (const WorkerInfo* worker : candidates) {
     const bool is_needed = worker_count < min_worker_count ||
                            (domains.size() < min_domain_count && !domains.contains(worker->failure_domain));
-    if (is_needed && has_room(*worker, reserve_bytes)) {
+    if (is_needed && has_space(*worker, reserve_bytes)) {
       ++worker_count;
       domains.insert(worker->failure_domain);
     } else {

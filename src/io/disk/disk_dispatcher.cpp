@@ -381,7 +381,7 @@ double DiskDispatcher::get_current_rate() const {
   for (const RunningOperation& running : running_) bytes += static_cast<double>(running.operation.size);
   const double due_seconds = kOverdueSeconds + bytes / rate;
   const double seconds = std::max(due_seconds, Seconds(Clock::now() - running_.front().start_time).count());
-  // The allowance for latency would keep a fast disk that hangs above its slower neighbours for a long time.
+  // The allowance for latency would keep a fast disk that hangs above its slower neighbors for a long time.
   return (seconds > kMaxLatencySeconds ? bytes : rate * due_seconds) / seconds;
 }
 

@@ -9,7 +9,7 @@
 namespace pipesort::io {
 namespace {
 
-// Other writers, checksum files and metadata need room too, so a disk gives up its last bytes only if all others have.
+// Other writers, checksum files and metadata need space too, so a disk gives up its last bytes only if all others have.
 constexpr std::uint64_t kHeadroomBytes = 4 * kMiB;
 constexpr Seconds kMaxCheckInterval{0.25};
 constexpr double kMinPauseSeconds = 2;
@@ -126,7 +126,7 @@ std::size_t DiskSet::choose_write_disk(std::uint64_t bytes) {
     throw DiskFailedError("all {} disks have failed; {}: {}", disks_.size(), disks_.front()->get_directory().string(),
                           disks_.front()->get_status().failure());
   }
-  if (loads.empty()) throw NoSpaceError("none of the {} disks has room for bytes={}", disks_.size(), bytes);
+  if (loads.empty()) throw NoSpaceError("none of the {} disks has space for bytes={}", disks_.size(), bytes);
   const std::uint64_t declared_write_bytes = *declared_write_bytes_;
   const std::uint64_t future_write_bytes = declared_write_bytes > 0 ? declared_write_bytes : declared_read_bytes;
   return choose_write_target(std::move(loads), bytes, future_write_bytes, policy_);

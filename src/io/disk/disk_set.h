@@ -25,9 +25,9 @@ class DiskSet {
   // the calls of this queue fail with IoError until the hung ones have returned.
   std::shared_ptr<CallQueue> get_root_calls(const std::filesystem::path& root);
 
-  // Returns the index of a usable disk with room for `bytes`, chosen so that all disks finish their remaining work
+  // Returns the index of a usable disk with space for `bytes`, chosen so that all disks finish their remaining work
   // (queued requests, declared reads and future writes) together. A stalled disk is the last resort. Submit the write
-  // before choosing again. Throws NoSpaceError if no usable disk has room, and DiskFailedError if none is usable.
+  // before choosing again. Throws NoSpaceError if no usable disk has space, and DiskFailedError if none is usable.
   std::size_t choose_write_disk(std::uint64_t bytes);
 
   // Announces writes that choose_write_disk() will place. If none are declared, it assumes as many bytes as are

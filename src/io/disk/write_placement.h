@@ -13,7 +13,7 @@ enum class DiskPolicy : std::uint8_t {
   kSeparateRoles,
 };
 
-// The remaining work of a disk that has room for a write.
+// The remaining work of a disk that has space for a write.
 struct DiskLoad {
   std::size_t disk_index = 0;
   double bytes_per_second = 0;

@@ -10,7 +10,7 @@
 
 namespace pipesort::net {
 
-// The header limit leaves room for the fields around the body.
+// The header limit leaves space for the fields around the body.
 inline constexpr FrameLimits kRpcLimits{.max_header_size = kMaxRpcBodySize + kKiB,
                                         .max_payload_size = kMaxRpcPayloadSize};
 

@@ -67,7 +67,7 @@ class RecordEncryptor {
  public:
   explicit RecordEncryptor(const TrafficSecret& secret) : key_(secret, CipherDirection::kEncrypt) {}
 
-  // Encrypts `input` as long as `output` has room for kMinTlsOutputSize, and returns the records. A large piece starts
+  // Encrypts `input` as long as `output` has space for kMinTlsOutputSize, and returns the records. A large piece starts
   // a record, so that the receiver can decrypt a frame's header before it has buffers for the payload.
   Bytes encrypt(PieceCursor& input, MutableBytes output);
 

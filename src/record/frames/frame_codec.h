@@ -50,7 +50,7 @@ class FrameCodec {
   void decode_into(Bytes stored, std::size_t record_size, MutableBytes records);
 
  private:
-  // These append to encoded_, and return false if it has no room.
+  // These append to encoded_, and return false if it has no space.
   bool append_packed_columns(Bytes records, std::size_t record_size);
   bool append_columns(Bytes records, std::size_t record_size);
   bool append_compressed(Bytes bytes);

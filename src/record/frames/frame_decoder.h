@@ -35,7 +35,7 @@ class FrameDecoder {
   // CorruptionError.
   Bytes decode_next(Bytes& stored);
 
-  // Instead of decode_next(): removes as many whole frames from the start of `stored` as `output` has room for, and
+  // Instead of decode_next(): removes as many whole frames from the start of `stored` as `output` has space for, and
   // assigns consecutive parts of it to them. It returns none while a frame spans pieces.
   std::vector<WholeFrame> take_whole_frames(Bytes& stored, MutableBytes output);
 

@@ -159,7 +159,7 @@ void PageCompressor::prepare_page(Buffer& page, Clock::time_point now) {
 
   const bool is_candidate =
       backlog_seconds_ > kBusyBacklogSeconds && credit_seconds_ > 0 && is_plain_page_size(format_, page.size());
-  // The last page for a member may be too small to judge the records by.
+  // The last page for a member may be too small to estimate the compression ratio.
   const bool is_representative = 2 * page.size() > page.capacity() || page.size() >= kMinProbeBytes;
   const bool is_probe = is_candidate && is_representative && candidate_count_++ % kFramesPerEncodingChoice == 0;
   if (is_candidate) {

@@ -65,7 +65,7 @@ struct TileKernel {
 
   static void transpose_matrix(const std::byte* source, std::size_t source_stride, std::byte* destination,
                                std::size_t destination_stride, std::size_t row_count, std::size_t column_count) {
-    // The last tile in each direction overlaps its neighbour.
+    // The last tile in each direction overlaps its neighbor.
     const auto transpose_at = [=](std::size_t row_start, std::size_t column_start) {
       const std::size_t row = std::min(row_start, row_count - kTileSize);
       const std::size_t column = std::min(column_start, column_count - kWidth);

@@ -24,7 +24,7 @@ std::size_t get_max_cell_size(std::size_t length) { return 5 * length + sizeof(D
 
 char* write_string(std::string_view text, char* output) { return std::ranges::copy(text, output).out; }
 
-// For a few bytes, a call to memcpy costs more than the copy. Both sides need room for 16 bytes.
+// For a few bytes, a call to memcpy costs more than the copy. Both sides need space for 16 bytes.
 char* write_digits(std::string_view digits, char* output) {
   if (digits.size() > 16) return write_string(digits, output);
   std::memcpy(output, digits.data(), 16);

@@ -26,7 +26,7 @@ std::size_t count_accumulator_rows(std::size_t unit_bytes, std::size_t memory_by
 // to a local disk and the second to its partner. Destruction discards the files unless they are finished. Thread-safe.
 class ParityAccumulator {
  public:
-  // Accepts units from now on. The members of `plan` need names and addresses. Waits until the arena has room for
+  // Accepts units from now on. The members of `plan` need names and addresses. Waits until the arena has space for
   // `row_count` rows. Does nothing if this worker is not a member, or `row_count` is zero. Throws CancelledError.
   ParityAccumulator(const StorageContext& context, ParityService& service, const pb::ParityPlan& plan,
                     std::size_t row_count, const std::stop_token& stop);

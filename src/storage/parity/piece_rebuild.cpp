@@ -130,7 +130,7 @@ bool PieceRebuild::start_reads(BufferPool& pool) {
 bool PieceRebuild::wait_or_replace_column(Seconds timeout, const std::stop_token& stop) {
   if (reads_.empty()) return true;
   const Source& source = plan_->sources[added_count_];
-  // A suspect column is in the plan only for want of another.
+  // A suspect column is in the plan only if no other is available.
   if (source.cost >= kSuspectCost) return true;
   // When hundreds of members rebuild from the same disks, all columns are late, and starting over only adds to that.
   if (reads_.front()->wait_for(std::max(timeout, Seconds(kLateColumnFactor * stopwatch_.get_seconds())), stop))

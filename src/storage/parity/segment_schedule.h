@@ -14,7 +14,7 @@ namespace pipesort::storage {
 // Tells an accumulator's senders where the others are. It does no I/O. Not thread-safe.
 class SenderPositions {
  public:
-  // The accumulator has room for `open_row_count` incomplete rows.
+  // The accumulator has space for `open_row_count` incomplete rows.
   SenderPositions(std::size_t open_row_count, std::size_t column_count)
       : open_row_count_(open_row_count), column_count_(column_count) {}
 

@@ -29,7 +29,7 @@ class KeyIndexWriter {
   struct IndexFile {
     std::size_t partition_index = 0;
     pb::KeyIndex index;
-    // Null until the first write, and if no disk has room.
+    // Null until the first write, and if no disk has space.
     std::unique_ptr<FileWriter> writer;
     bool has_chosen_disk = false;
   };

@@ -40,7 +40,7 @@ class PartitionReader {
   };
 
   // Replicas on workers that are neither local nor in `addresses` are skipped, so an empty map means local reads only.
-  // Waits until the arena has room. Throws CancelledError.
+  // Waits until the arena has space. Throws CancelledError.
   PartitionReader(const StorageContext& context, const Options& options, const pb::Partition& partition,
                   const WorkerAddresses& addresses, const std::stop_token& stop);
   ~PartitionReader();

@@ -16,7 +16,7 @@ namespace {
 std::uint64_t get_unit_bytes(const pb::ParityPlan& plan) { return plan.unit_record_count() * plan.record_size(); }
 
 // Returns the same bytes in a heap buffer that is laid out like that of a stripe with unaligned units.
-Buffer add_room_for_copy(const Buffer& bytes) {
+Buffer add_capacity_for_copy(const Buffer& bytes) {
   Buffer buffer = allocate_heap_buffer(2 * round_up(bytes.size(), kIoAlignment));
   buffer.resize(bytes.size());
   std::ranges::copy(bytes.get_bytes(), buffer.data());
@@ -114,7 +114,7 @@ void StripedPartitionWriter::start_finishing_files() {
     Candidate& candidate = *files_[finishing_count_++];
     if (candidate.compressor) {
       Buffer rest = candidate.compressor->finish();
-      if (parity_sender_ && get_unit_bytes(*options_.parity) % kIoAlignment != 0) rest = add_room_for_copy(rest);
+      if (parity_sender_ && get_unit_bytes(*options_.parity) % kIoAlignment != 0) rest = add_capacity_for_copy(rest);
       write_stored_bytes(candidate, std::move(rest), candidate.compressor->get_block_crcs());
     }
     candidate.writer->start_finish();

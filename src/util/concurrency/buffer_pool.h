@@ -12,19 +12,19 @@ namespace pipesort {
 // been destroyed. Thread-safe.
 class BufferPool final : public BufferOwner, public std::enable_shared_from_this<BufferPool> {
  public:
-  // Use std::make_shared. `buffer_size` is rounded up to kIoAlignment. Waits until the arena has room.
+  // Use std::make_shared. `buffer_size` is rounded up to kIoAlignment. Waits until the arena has space.
   BufferPool(std::shared_ptr<MemoryArena> arena, std::size_t buffer_size, std::size_t buffer_count,
              const std::stop_token& stop = {});
 
   // Returns another pool with buffers of the same size, for try_swap_memory(). The memory of both returns to the arena
-  // together. Waits until the arena has room.
+  // together. Waits until the arena has space.
   std::shared_ptr<BufferPool> create_sibling(std::size_t buffer_count, const std::stop_token& stop = {}) const;
 
   // Swaps the memory and the sizes of two buffers, if they are from one pool or from siblings. Each still returns to
   // its own pool, so contents pass between the pools without a copy, and neither pool lacks a buffer meanwhile.
   static bool try_swap_memory(Buffer& first, Buffer& second);
 
-  // Adds `buffer_count` buffers, waiting until the arena has room.
+  // Adds `buffer_count` buffers, waiting until the arena has space.
   void grow(std::size_t buffer_count, const std::stop_token& stop = {});
 
   // Returns the memory of the free buffers to the arena now, and that of each other buffer when it is released. A

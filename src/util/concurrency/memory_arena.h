@@ -45,7 +45,7 @@ class MemoryArena final : public BufferOwner, public std::enable_shared_from_thi
     return std::move(allocate_multiple(size, 1, stop).front());
   }
 
-  // Like allocate(), but returns slabs that together have room for `count` aligned units of `size` bytes. It takes
+  // Like allocate(), but returns slabs that together have space for `count` aligned units of `size` bytes. It takes
   // nothing until it can take all, so callers that wait cannot block each other.
   std::vector<Buffer> allocate_multiple(std::size_t size, std::size_t count, const std::stop_token& stop = {});
 
@@ -53,7 +53,7 @@ class MemoryArena final : public BufferOwner, public std::enable_shared_from_thi
   // process may use that much more memory outside the arena.
   Buffer withhold(std::size_t size, const std::stop_token& stop = {});
 
-  // Returns an empty buffer if there is no room.
+  // Returns an empty buffer if there is no space.
   Buffer try_allocate(std::size_t size);
 
   // Like try_allocate(), for a short-lived buffer that must not displace or fragment the others: it takes the highest

@@ -61,7 +61,7 @@ class BatchWriter {
     std::vector<record::KeyField> key = {};
   };
 
-  // Waits until the arena has room for the stripes. All methods throw CancelledError.
+  // Waits until the arena has space for the stripes. All methods throw CancelledError.
   BatchWriter(TaskRun& run, Options options, const std::stop_token& stop);
 
   // Returns the number of records, of which those beyond the last segment are only counted: by `count_rest`, or

@@ -15,7 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Leaves room for the suffix .kept-ID within NAME_MAX.
+// Leaves space for the suffix .kept-ID within NAME_MAX.
 constexpr std::size_t kMaxKeptNameSize = 200;
 
 fs::path make_control_path(const fs::path& container_path, std::string_view name) {
@@ -166,7 +166,7 @@ void GenerationDirectory::remove_generation(bool restores_previous) const {
       rename_if_present(link_path, removed_path);
       continue;
     }
-    // A copy leaves the original for a repetition after a power loss. A full file system has no room for it.
+    // A copy leaves the original for a repetition after a power loss. A full file system has no space for it.
     const fs::path copy_path = make_control_path(container_path_, "restored-" + format_id(generate_random_id()));
     rename_if_present(io::get_file_system().symlink(*previous_target, copy_path) == 0 ? copy_path : previous_path_,
                       link_path);

@@ -29,7 +29,7 @@ class PieceEncoder {
     std::size_t max_thread_count = 1;
   };
 
-  // Waits until the arena has room for its heap memory.
+  // Waits until the arena has space for its heap memory.
   PieceEncoder(TaskRun& run, const Limits& limits, const std::stop_token& stop);
 
   std::size_t get_heap_bytes() const { return withheld_.size(); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/disk/disk_set.h"
+#include "io/io_error.h"
 #include "storage/files/file_store.h"
 #include "storage/files/manifest_layout.h"
 #include "storage/write_streams.h"
@@ -17,6 +18,8 @@ namespace {
 constexpr std::size_t kWriteBufferCount = 16;
 // A striped section is divided among the directories only into pieces of at least this size.
 constexpr std::uint64_t kMinPieceBytes = 4 * kMiB;
+// Pieces that fit in no directory are halved up to this many times, to use the free space of several.
+constexpr int kMaxHalvingCount = 4;
 
 // One stream of writes to a directory. Is used by the thread of its queue only.
 struct Destination {
@@ -27,6 +30,8 @@ struct Destination {
   std::uint32_t queue_index = 0;
   // Empty until a write fails.
   std::string failure;
+  // The failure is a lack of space.
+  bool is_full = false;
 };
 
 struct Piece : ExportPiece {
@@ -44,6 +49,16 @@ std::vector<Piece> cut_pieces(const pb::DatasetTaskSpec& spec, std::size_t direc
     for (const ExportPiece& piece : cut_section(section, piece_count)) pieces.push_back({piece});
   }
   return pieces;
+}
+
+std::vector<Piece> halve_pieces(const std::vector<Piece>& pieces) {
+  std::vector<Piece> halves;
+  for (const Piece& piece : pieces) {
+    const std::uint64_t first_count = piece.record_count / 2;
+    if (first_count > 0) halves.push_back({{piece.section, piece.first_record, first_count}});
+    halves.push_back({{piece.section, piece.first_record + first_count, piece.record_count - first_count}});
+  }
+  return halves;
 }
 
 // Gives each piece to the destination whose disk, and then whose queue, has the fewest bytes to read and write.
@@ -110,6 +125,7 @@ void write_pieces(TaskRun& run, const DiskQueues<Piece*>& disk_queues, const std
         piece->destination = nullptr;
       } catch (const IoError& error) {
         piece->destination->failure = error.what();
+        piece->destination->is_full = dynamic_cast<const io::NoSpaceError*>(&error) != nullptr;
         spdlog::warn("export_write_failed error={}", quote_log_value(error.what()));
       }
     }
@@ -133,11 +149,20 @@ void write_export_files(TaskRun& run, const storage::RootCalls& calls, const Pat
   std::vector<Piece> pieces =
       cut_pieces(run.get_spec(), std::max<std::size_t>(directories.size(), 1), destinations.size());
   std::string last_failure = "each is missing or read-only, or lies on a failed disk";
-  while (!pieces.empty()) {
+  std::vector<Destination> full_destinations;
+  for (int halving_count = 0; !pieces.empty();) {
+    if (destinations.empty() && directories.size() > 1 && halving_count++ < kMaxHalvingCount) {
+      destinations = std::exchange(full_destinations, {});
+      pieces = halve_pieces(pieces);
+    }
     if (destinations.empty()) throw IoError("none of the export_roots can be written: {}", last_failure);
     write_pieces(run, assign_pieces(run.get_spec().export_(), pieces, destinations), stop);
     std::erase_if(pieces, [](const Piece& piece) { return piece.destination == nullptr; });
     if (!pieces.empty()) last_failure = pieces.front().destination->failure;
+    for (const Destination& failed : destinations) {
+      if (failed.is_full)
+        full_destinations.push_back({failed.directory, failed.disk_index, failed.calls, failed.queue_index});
+    }
     std::erase_if(destinations, [](const Destination& destination) { return !destination.failure.empty(); });
   }
 }

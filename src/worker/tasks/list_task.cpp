@@ -20,7 +20,7 @@
 namespace pipesort::worker {
 namespace {
 
-// Leaves room for the rest of the heartbeat that carries the result.
+// Leaves space for the rest of the heartbeat that carries the result.
 constexpr std::size_t kMaxListingBytes = net::kMaxChannelMessageSize * 3 / 4;
 // The result, the report and its frame.
 constexpr std::size_t kListingCopyCount = 3;

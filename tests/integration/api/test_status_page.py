@@ -280,7 +280,7 @@ def test_timeline_shows_each_worker_of_a_sort_and_its_lost_round(browser, start_
     # Otherwise the page would turn to the repair of the input, which can outlast the sort.
     browser.find_element(By.LINK_TEXT, "sort").click()
     cluster.kill("worker", 1)
-    wait_for_text(browser, "laggards", "1 scan worker-1 fault")
+    wait_for_text(browser, "tail-workers", "1 scan worker-1 fault")
     wait_for_text(browser, "phases", "2 sample")
     cluster.throttle_workers("1GB/s", node_indexes=[0, 2, 3])
     wait_for_text(browser, "job-state", "succeeded")
@@ -313,10 +313,10 @@ def test_timeline_of_1000_workers_fits_half_the_window_and_puts_the_last_sender_
         for index in range(1000)
     ]
     markup = "<img src=x id=injected>"
-    sort_round["phases"][1]["laggards"] = [{"worker": "worker-9", "cause": "slow_cpu", "evidence": markup}]
+    sort_round["phases"][1]["tail_workers"] = [{"worker": "worker-9", "cause": "slow_cpu", "evidence": markup}]
     open_page(browser, cluster)
     replace_document(browser, "v1/jobs/administrator~sort~1", status)
-    wait_for_text(browser, "laggards", f"worker-9 slow cpu {markup}")
+    wait_for_text(browser, "tail-workers", f"worker-9 slow cpu {markup}")
     assert count_elements(browser, "#injected") == 0
     assert count_elements(browser, "#timeline *") < 50
     assert browser.find_element(By.ID, "timeline").size["height"] < 550

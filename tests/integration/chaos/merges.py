@@ -63,7 +63,7 @@ class MergeClients:
         else:
             paths = wait_until(
                 lambda: self.write_import_files(name, random),
-                f"{IMPORT_FILE_COUNT} random workers have room for the feed {name}",
+                f"{IMPORT_FILE_COUNT} random workers have space for the feed {name}",
                 self.workload.profile.client_timeout_seconds,
             )
             options += ["--glob", name]

@@ -112,12 +112,16 @@ def cancel_job(night):
     yield
 
 
-@contextmanager
-def kill_script(night):
+def start_and_kill_script(night):
     night.expect_error(-signal.SIGKILL, "")
     night.start_script()
     night.wait_for_random_time()
     night.kill_script()
+
+
+@contextmanager
+def kill_script(night):
+    start_and_kill_script(night)
     yield
 
 
@@ -146,10 +150,7 @@ def correct_input_after_success(night):
 
 @contextmanager
 def correct_input_and_restart_script(night):
-    night.expect_error(-signal.SIGKILL, "")
-    night.start_script()
-    night.wait_for_random_time()
-    night.kill_script()
+    start_and_kill_script(night)
     night.finish_script()
     night.write_part(get_part_path(night))
     # The script attaches to a sort that is reading the old file.

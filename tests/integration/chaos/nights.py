@@ -121,7 +121,7 @@ class Night:
             assert is_intact, "the confirmed export was damaged when the fault ended"
         self.run_script()
         with suppress(AssertionError):
-            wait_until(lambda: not find_export_error(self.list_export_directories()), "no leftovers remain")
+            wait_until(lambda: not find_export_error(self.list_export_directories()), "no stale files remain")
         error = find_export_error(self.list_export_directories())
         assert error is None, error
         return exit_code
@@ -140,7 +140,7 @@ class Night:
 
 
 def find_key_leaks(cluster):
-    """Returns the places outside the workers' disks in which a key can be read."""
+    """Returns the locations outside the workers' disks in which a key can be read."""
     paths = [path for path in cluster.directory.glob("etcd-*/**/*") if path.is_file()] + cluster.list_logs()
     contents = {str(path): path.read_bytes() for path in paths}
     contents["metrics"] = Api(cluster).request("GET", "/metrics").text.encode()

@@ -100,7 +100,7 @@ class RerunClients:
             self.export_dataset(random, SORTED_FEED).request["digest"] = compute_digest(sorted_records)
 
     def list_export_errors(self):
-        """An export that has a marker must be complete, and have no leftovers of other attempts."""
+        """An export that has a marker must be complete, and have no files of other attempts."""
         exports = [list_export_directories(self.cluster, name) for name in (*EXPORTED_NAMES, SORTED_FEED)]
         errors = [
             find_export_error(directories) or (read_latest_export(directories) is None and f"{directories} lack files")

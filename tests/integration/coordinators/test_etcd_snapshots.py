@@ -84,6 +84,7 @@ def test_minority_that_has_missed_a_revocation_does_not_revive_the_token(start_c
     cluster, client = take_snapshot_before_revocation(start_cluster, tmp_path / "etcd", nodes=3)
     restore_snapshot_without_workers(cluster, tmp_path / "etcd")
     start_workers(cluster, 1)
+    cluster.wait_until_down(0, 2)
     response = Api(cluster).request("DELETE", "/v1/datasets/data", token=client.token)
     assert response.status == 503 and "half of the worker_count=3" in response.text
     cluster.start_process("worker", 0)

@@ -80,7 +80,7 @@ def test_export_finishes_without_a_worker_that_had_written_its_part(cluster):
     assert_same_records(read_export(list_export_directories(cluster, node_pattern="[12]")), RECORDS)
 
     cluster.restart("coordinator", 0)
-    wait_until(lambda: not list_containers(cluster, "0"), "worker 0 has removed its leftovers")
+    wait_until(lambda: not list_containers(cluster, "0"), "worker 0 has removed its stale files")
     assert_same_records(read_export(list_export_directories(cluster)), RECORDS)
 
 

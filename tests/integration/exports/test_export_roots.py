@@ -178,6 +178,20 @@ def test_replacement_skips_a_full_root(start_cluster):
         wait_for_export(cluster, NEW_RECORDS)
 
 
+def test_file_that_fits_no_root_is_divided_among_them(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, disks=1, threads=1)
+    records = make_records(30_000)
+    cluster.put_bytes("data", records)
+    roots = [tmp_path / name for name in "ab"]
+    with mount_tmpfs(roots[0], 1 << 20), mount_tmpfs(roots[1], 5 << 19):
+        try:
+            restart_with_roots(cluster, lambda _: roots)
+            cluster.run("export", "data", "night")
+            assert_same_records(read_export([root / "night" for root in roots]), records)
+        finally:
+            cluster.stop()
+
+
 def test_unexport_that_has_begun_to_remove_is_not_cancelled(cluster):
     with use_disk_images(cluster, [get_root(cluster)]) as [image]:
         image.freeze()

@@ -19,19 +19,6 @@ def assert_refused_before_writing(cluster):
     assert "write" not in cluster.run_json("status", "job")["phases"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the space of a worker's roots is added up")
-def test_file_that_fits_no_root_is_refused_before_it_is_written(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, disks=1, threads=1)
-    cluster.put_bytes("data", RECORDS)
-    roots = [tmp_path / name for name in "ab"]
-    with mount_tmpfs(roots[0], 2 << 20), mount_tmpfs(roots[1], 2 << 20):
-        try:
-            restart_with_roots(cluster, lambda _: roots)
-            assert_refused_before_writing(cluster)
-        finally:
-            cluster.stop()
-
-
 def write_files_with_equal_identities(volumes):
     """Writes a file with other records on each new tmpfs, until the two have the same times."""
     for index in range(500):

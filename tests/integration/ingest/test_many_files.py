@@ -20,19 +20,19 @@ print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)
 """
 
 
-def write_files(cluster):
+def import_files(cluster):
     for index, content in enumerate(CONTENTS):
         path = cluster.write_import_file(0, 0, f"night/part-{index}", content if any(content) else b"")
         os.truncate(path, FILE_SIZE)
+    cluster.run("import", "input", "--glob", "night")
 
 
-def test_list_of_files_is_paid_for_by_the_buffers(start_cluster):
+def test_list_of_files_takes_its_memory_from_the_buffers(start_cluster):
     cluster = start_cluster(nodes=1, disks=1, memory="80MiB")
     # Makes all pages of the buffers resident.
     cluster.run("generate", "large", "--records", 1_000_000)
     cluster.run("sort", "large", "large", "--replace")
-    write_files(cluster)
-    cluster.run("import", "input", "--glob", "night")
+    import_files(cluster)
     cluster.run("sort", "input", "output")
     assert cluster.run_json("verify", "input")["checksum"] == cluster.run_json("verify", "output")["checksum"]
     cluster.run("sort", "large", "large", "--replace")
@@ -43,8 +43,7 @@ def test_list_of_files_is_paid_for_by_the_buffers(start_cluster):
 def test_get_does_not_copy_the_list_of_files_for_each_file(start_cluster, tmp_path):
     """That takes quadratic time. It shows in the memory too, because 64 files are read at once."""
     cluster = start_cluster(nodes=1, disks=1, memory="80MiB")
-    write_files(cluster)
-    cluster.run("import", "input", "--glob", "night")
+    import_files(cluster)
     command = [BINARY, "get", "input", tmp_path / "output", "--cluster", cluster.client_config]
     # A direct child would inherit the peak of this process.
     result = subprocess.run([sys.executable, "-c", PRINT_PEAK_RSS_KIB, *command], check=True, capture_output=True)
@@ -54,8 +53,7 @@ def test_get_does_not_copy_the_list_of_files_for_each_file(start_cluster, tmp_pa
 
 def test_worker_with_too_little_memory_refuses_the_import_and_the_sort(start_cluster):
     cluster = start_cluster(nodes=1, disks=1, memory="80MiB")
-    write_files(cluster)
-    cluster.run("import", "input", "--glob", "night")
+    import_files(cluster)
     cluster.configure("worker", 0, memory="48MiB")
     cluster.restart("worker", 0)
     for arguments in [("import", "again", "--glob", "night"), ("sort", "input", "output")]:
@@ -67,8 +65,7 @@ def test_worker_with_too_little_memory_refuses_the_import_and_the_sort(start_clu
 @pytest.mark.xfail(strict=True, raises=MemoryError, reason="an export needs more memory for each file than an import")
 def test_imported_files_can_be_exported_with_the_same_memory(start_cluster):
     cluster = start_cluster(nodes=1, disks=1, memory="66MiB")
-    write_files(cluster)
-    cluster.run("import", "input", "--glob", "night")
+    import_files(cluster)
     export = cluster.run("export", "input", "night", expected_exit_code=None)
     if "too many files" in export.stderr:
         raise MemoryError(export.stderr)
@@ -77,8 +74,7 @@ def test_imported_files_can_be_exported_with_the_same_memory(start_cluster):
 
 def test_sort_ends_with_the_memory_that_its_refusal_names(start_cluster):
     cluster = start_cluster(nodes=1, disks=1, memory="80MiB")
-    write_files(cluster)
-    cluster.run("import", "input", "--glob", "night")
+    import_files(cluster)
     cluster.configure("worker", 0, memory="48MiB")
     cluster.restart("worker", 0)
     stderr = cluster.run("sort", "input", "output", expected_exit_code=EXIT_REFUSED).stderr

@@ -34,6 +34,14 @@ def sum_available_bytes(cluster):
     return sum(node["disks"][0]["available_bytes"] for node in cluster.list_nodes().values())
 
 
+def start_duplicated_stream(cluster):
+    """Returns the open put of six times RECORDS, once it has second replicas."""
+    stream = start_stream_put(cluster, "stream", "stream", "--parity")
+    stream.process.stdin.write(RECORDS * 6)
+    wait_until(lambda: sum_available_bytes(cluster) < 390_000_000, "the second replicas have taken the space")
+    return stream
+
+
 def test_concurrent_puts_whose_records_and_parity_fit_succeed(start_cluster, tmp_path):
     cluster = start_cluster(nodes=5, disks=1)
     (tmp_path / "records").write_bytes(RECORDS * 10)
@@ -66,7 +74,7 @@ def test_put_survives_the_loss_of_a_target_although_one_disk_is_nearly_full(star
         assert_same_records(cluster.get_bytes("input"), RECORDS * 16)
 
 
-def test_second_replicas_of_an_open_stream_leave_room_for_a_later_put(start_cluster):
+def test_second_replicas_of_an_open_stream_leave_space_for_a_later_put(start_cluster):
     cluster = start_cluster(nodes=5, disks=1)
     with use_100_mb_disks(cluster):
         stream = start_stream_put(cluster, "stream", "stream", "--parity")
@@ -92,12 +100,10 @@ def test_put_succeeds_after_a_later_job_has_taken_the_space_of_its_second_replic
         "import": ["--glob", "later", "--parity", "--trailer-bytes", 150_000_000],
     }
     with use_100_mb_disks(cluster):
-        stream = start_stream_put(cluster, "stream", "stream", "--parity")
-        stream.process.stdin.write(RECORDS * 6)
-        wait_until(lambda: sum_available_bytes(cluster) < 390_000_000, "the second replicas have taken the space")
+        stream = start_duplicated_stream(cluster)
         cluster.run(command, "later", *options[command])
         cluster.run("rm", "later")
-        wait_until(lambda: sum_available_bytes(cluster) > 400_000_000, "the parity has room")
+        wait_until(lambda: sum_available_bytes(cluster) > 400_000_000, "the parity has space")
         stream.wait(stdin_bytes=RECORDS)
         assert "second_replicas_released" in cluster.run_json("status", "stream")["counters"]
         cluster.kill_workers_and_wait(0, 1)
@@ -159,9 +165,7 @@ def test_job_that_does_not_fit_without_the_second_replicas_leaves_them(start_clu
 def test_job_that_also_needs_the_space_of_a_reservation_gets_the_second_replicas(start_cluster):
     cluster = start_cluster(nodes=5, disks=1)
     with use_100_mb_disks(cluster):
-        stream = start_stream_put(cluster, "stream", "stream", "--parity")
-        stream.process.stdin.write(RECORDS * 6)
-        wait_until(lambda: sum_available_bytes(cluster) < 390_000_000, "the second replicas have taken the space")
+        stream = start_duplicated_stream(cluster)
         request = {"job_id": "other", "put": {"name": "other", "expected_bytes": 100_000_000, "replica_count": 1}}
         Api(cluster).call("POST", "/v1/jobs", request)
         cluster.wait_for_status("other", lambda status: status["state"] == "running", "it has its reservation")
@@ -203,9 +207,7 @@ def test_job_that_waits_for_a_reservation_leaves_the_second_replicas(start_clust
 def test_release_keeps_the_intact_replica(start_cluster, fault):
     cluster = start_cluster(nodes=5, disks=1, disk_bandwidth="500MB/s")
     with use_100_mb_disks(cluster):
-        stream = start_stream_put(cluster, "stream", "stream", "--parity")
-        stream.process.stdin.write(RECORDS * 6)
-        wait_until(lambda: sum_available_bytes(cluster) < 390_000_000, "the second replicas have taken the space")
+        stream = start_duplicated_stream(cluster)
         for path in list(cluster.directory.glob("worker-1/disk-0/data/*/*.dat")):
             with path.open("r+b") as file:
                 file.seek(-100, os.SEEK_END)
@@ -220,7 +222,7 @@ def test_release_keeps_the_intact_replica(start_cluster, fault):
         cluster.throttle(1, 0, "500MB/s")
         cluster.run("cancel", "later", expected_exit_code=None)
         cluster.run("rm", "later", expected_exit_code=None)
-        wait_until(lambda: sum_available_bytes(cluster) > 380_000_000, "the parity has room")
+        wait_until(lambda: sum_available_bytes(cluster) > 380_000_000, "the parity has space")
         stream.wait()
         assert "second_replicas_released" in cluster.run_json("status", "stream")["counters"]
         assert_same_records(cluster.get_bytes("stream"), RECORDS * 6)
@@ -230,9 +232,7 @@ def test_release_keeps_the_intact_replica(start_cluster, fault):
 def test_new_leader_releases_second_replicas(start_cluster):
     cluster = start_cluster(nodes=5, disks=1)
     with use_100_mb_disks(cluster):
-        stream = start_stream_put(cluster, "stream", "stream", "--parity")
-        stream.process.stdin.write(RECORDS * 6)
-        wait_until(lambda: sum_available_bytes(cluster) < 390_000_000, "the second replicas have taken the space")
+        stream = start_duplicated_stream(cluster)
         cluster.restart("coordinator", 0)
         try:
             cluster.run("generate", "later", "--records", 3_900_000, "--replicas", 1)

@@ -20,7 +20,7 @@ def find_phase(status, name, round_index=0):
 
 def list_causes(status):
     phases = [find_phase(status, name) for name in PHASE_NAMES]
-    return [(laggard["worker"], laggard["cause"]) for phase in phases for laggard in phase.get("laggards", [])]
+    return [(entry["worker"], entry["cause"]) for phase in phases for entry in phase.get("tail_workers", [])]
 
 
 def format_breakdown(cluster):
@@ -85,7 +85,7 @@ def test_running_sort_names_the_slow_disk_that_the_others_wait_for(start_cluster
     def shows_the_wait(status):
         scan = find_phase(status, "scan")
         waits = scan.get("shares", {}).get("waiting_for", {})
-        causes = [(laggard["worker"], laggard["cause"]) for laggard in scan.get("laggards", [])]
+        causes = [(entry["worker"], entry["cause"]) for entry in scan.get("tail_workers", [])]
         return waits.get("input", 0) > 0.5 and ("worker-2", "slow_disk") in causes
 
     status = cluster.wait_for_status("sort", shows_the_wait, "the disk is named")

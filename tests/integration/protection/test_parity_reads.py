@@ -100,18 +100,18 @@ def test_two_faulty_domains_lose_nothing_and_repair_restores_full_protection(
     generator = random.Random(seed)
     domains = [*range(domain_count), *generator.choices(range(domain_count), k=node_count - domain_count)]
     cluster = start_with_dataset(start_cluster, domains, disks=1 if node_count > 16 else 2)
-    victims = generator.sample(range(domain_count), 5)
+    damaged_indexes = generator.sample(range(domain_count), 5)
 
-    damage_domains(cluster, domains, dict(zip(victims, fault_kinds)))
+    damage_domains(cluster, domains, dict(zip(damaged_indexes, fault_kinds)))
     assert_every_read_is_exact(cluster, generator)
     assert get_condition(cluster)[0] == "degraded"
     cluster.run("repair", "--scrub")
     assert get_condition(cluster) == ("healthy", 2)
 
-    damage_domains(cluster, domains, dict.fromkeys(victims[2:4], "destroyed"))
+    damage_domains(cluster, domains, dict.fromkeys(damaged_indexes[2:4], "destroyed"))
     assert_same_records(cluster.get_bytes("data"), SORTED_RECORDS)
 
-    damage_domains(cluster, domains, {victims[4]: "corrupt"})
+    damage_domains(cluster, domains, {damaged_indexes[4]: "corrupt"})
     read = cluster.run("get", "data", "-", expected_exit_code=None)
     assert read.exit_code in (0, EXIT_FAILED, EXIT_UNAVAILABLE) and SORTED_RECORDS.startswith(read.stdout)
     assert (read.exit_code == 0) == (read.stdout == SORTED_RECORDS)

@@ -85,10 +85,10 @@ def test_scrub_repairs_a_loss_in_a_dataset_that_it_has_finished(cluster):
     assert get_condition(cluster) == ("healthy", 1)
 
 
-def test_running_scrub_gives_way_to_a_repair(cluster):
+def test_running_scrub_is_interrupted_by_a_repair(cluster):
     start_scrub_of_second_dataset(cluster, repair_delay="1s")
     cluster.kill_workers_and_wait(0)
-    cluster.wait_for_status("scrub", lambda status: "scrub_interrupted" in status["counters"], "it gives way")
+    cluster.wait_for_status("scrub", lambda status: "scrub_interrupted" in status["counters"], "it is interrupted")
     cluster.throttle(3, 0, "1GB/s")
     assert "replicas_restored" not in cluster.run_json("wait", "scrub")["counters"]
     assert get_condition(cluster) == ("healthy", 1)

@@ -1,4 +1,4 @@
-"""A repair uses the disks that have room, and the replicas that the leader finds meanwhile."""
+"""A repair uses the disks that have space, and the replicas that the leader finds meanwhile."""
 
 from harness.api import configure_coordinator, wait_for_leader
 from harness.backups import run_catalog_command
@@ -7,7 +7,7 @@ from harness.stored_files import fill_disk, get_condition, get_node_index, list_
 from harness.waiting import wait_until
 
 
-def test_repair_uses_workers_with_room_beyond_the_peers_of_the_source(start_cluster):
+def test_repair_uses_workers_with_space_beyond_the_peers_of_the_source(start_cluster):
     cluster = start_cluster(nodes=24, disks=1, threads=1, memory="64MiB", failure_timeout="5s")
     cluster.run("generate", "data", "--records", 240_000)
     for node_index in range(22):
@@ -21,7 +21,7 @@ def test_repair_uses_workers_with_room_beyond_the_peers_of_the_source(start_clus
     assert get_condition(cluster) == ("healthy", 1)
 
 
-def test_key_indexes_are_restored_on_the_disk_that_has_room(start_cluster):
+def test_key_indexes_are_restored_on_the_disk_that_has_space(start_cluster):
     cluster = start_cluster(nodes=4, disks=1)
     cluster.run("generate", "input", "--records", 400_000)
     cluster.run("sort", "input", "data", "--replicas", 1)

@@ -1,4 +1,4 @@
-"""A repair that has room for copies, but not for new parity, keeps the originals."""
+"""A repair that has space for copies, but not for new parity, keeps the originals."""
 
 import shutil
 
@@ -22,7 +22,7 @@ def limit_free_space(cluster, node_indexes, free_bytes):
 
 @pytest.fixture
 def cluster(start_cluster):
-    """Only worker 0 has room, and it has a column of each parity group."""
+    """Only worker 0 has space, and it has a column of each parity group."""
     with use_small_disks(start_cluster(nodes=NODE_COUNT, disks=1, threads=1, failure_timeout="3s")) as cluster:
         set_repair_delay(cluster, "1h")
         cluster.run("generate", "data", "--records", 1_200_000, "--parity")

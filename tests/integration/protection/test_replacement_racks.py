@@ -413,7 +413,7 @@ def test_replacement_waits_for_the_space_that_a_put_has_reserved_in_one_rack(sma
 
 
 @pytest.mark.parametrize("command", ["put", "generate", "import"])
-def test_load_is_admitted_only_with_room_for_narrow_groups(small_cluster, command):
+def test_load_is_admitted_only_with_space_for_narrow_groups(small_cluster, command):
     """Each worker gets 20 MB of records, and at least as much parity."""
     arguments = [*prepare_replacement(small_cluster, command, RECORDS * 12), "--parity"]
     set_free_space(small_cluster, 35e6)
@@ -424,7 +424,7 @@ def test_load_is_admitted_only_with_room_for_narrow_groups(small_cluster, comman
 
 
 @pytest.mark.parametrize("command", ["import", "put"])
-def test_load_is_refused_early_if_one_rack_lacks_room_for_its_parity(start_cluster, command):
+def test_load_is_refused_early_if_one_rack_lacks_space_for_its_parity(start_cluster, command):
     """Each worker gets 20 MB of records, and at least as much parity."""
     with use_small_disks(start_with_locations(start_cluster, "aaabbb")) as cluster:
         cluster.put_bytes("history", RECORDS)
@@ -464,7 +464,7 @@ def test_load_on_unequal_racks_is_refused_or_succeeds(start_cluster):
         assert status["state"] == "succeeded" or "generate" not in status.get("phases", {})
 
 
-def test_parity_is_not_encoded_repeatedly_if_a_rack_has_no_room(small_cluster):
+def test_parity_is_not_encoded_repeatedly_if_a_rack_has_no_space(small_cluster):
     """A stream has no reservation."""
     set_free_space(small_cluster, 500_000, worker_indexes=[1, 3, 5])
     result = small_cluster.run("put", "history", "-", "--parity", "--replace", "--job-id", "load",

@@ -235,7 +235,7 @@ def stall_direct_rounds(cluster):
         wait_for_event(cluster, "recovery_round", index + 1)
 
 
-def test_sort_continues_directly_without_room_for_new_buckets(start_cluster):
+def test_sort_continues_directly_without_space_for_new_buckets(start_cluster):
     cluster = start_cluster(nodes=WORKER_COUNT, disks=1, racks=2, memory="64MiB", failure_timeout="3s")
     with use_small_disks(cluster):
         cluster.throttle_workers("1GB/s")

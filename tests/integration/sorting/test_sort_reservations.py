@@ -78,7 +78,7 @@ def test_one_survivor_takes_a_whole_prescribed_partition(start_small_cluster):
     assert "partitions_moved" in finish_sort(cluster, "output")
 
 
-def test_small_failure_domain_needs_room_for_the_replicas_of_a_large_one(start_small_cluster):
+def test_small_failure_domain_needs_space_for_the_replicas_of_a_large_one(start_small_cluster):
     cluster = start_small_cluster(6)
     cluster.run("generate", "input", "--records", 2_000_000, "--replicas", 1)
     arguments = ["input", "output", "--replicas", 2]
@@ -164,7 +164,7 @@ def test_upload_cannot_take_the_space_for_a_second_loss(start_small_cluster, tmp
     upload.wait(expected_exit_code=EXIT_REFUSED)
 
 
-def test_admitted_sort_has_room_after_the_loss_of_a_failure_domain(start_small_cluster):
+def test_admitted_sort_has_space_after_the_loss_of_a_failure_domain(start_small_cluster):
     cluster = start_small_cluster(9)
     cluster.stop()
     for index in range(9):

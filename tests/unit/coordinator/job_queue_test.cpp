@@ -112,7 +112,7 @@ TEST_F(JobQueueTest, CancelDeletesOutputOnlyBeforeTheCommit) {
 }
 
 TEST_F(JobQueueTest, RefusalListsEachShortDiskAndStartsNothing) {
-  // The output needs two failure domains, and only w0 has room.
+  // The output needs two failure domains, and only w0 has space.
   for (std::size_t index = 1; index < kWorkerCount; ++index) set_available_bytes(index, 1000 * index);
   cluster_.run_for(5);
   pb::JobRequest request = make_sort_request("sort", "input", "output");

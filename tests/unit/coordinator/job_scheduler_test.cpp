@@ -3,7 +3,7 @@
 namespace pipesort::coordinator::simulation {
 namespace {
 
-// The reserve has room for a few sorts of the dataset "small", but not for one of "input".
+// The reserve has space for a few sorts of the dataset "small", but not for one of "input".
 class JobSchedulerTest : public ClusterTest {
  protected:
   JobSchedulerTest() {

@@ -34,7 +34,7 @@ class RemainingWorkTest : public testing::Test {
 TEST_F(RemainingWorkTest, EachPassTakesTheTimeOfTheModel) {
   EXPECT_DOUBLE_EQ(estimate_seconds(), 200);
   EXPECT_DOUBLE_EQ(estimate_seconds(/*time_factor=*/0.5), 100);
-  EXPECT_FALSE(estimate_work_seconds(work_, rates_).has_laggard(1));
+  EXPECT_FALSE(estimate_work_seconds(work_, rates_).has_tail_worker(1));
   work_.costs.mutable_output()->set_link(800);
   EXPECT_DOUBLE_EQ(estimate_seconds(), 500);
   for (MemberWork& member : work_.members) member.disks.assign(2, {.second_read_bytes = 50});
@@ -45,7 +45,7 @@ TEST_F(RemainingWorkTest, SlowDiskPacesBothPassesOfUnreplicatedInput) {
   rates_[2][1].current = 0.25;
   EXPECT_DOUBLE_EQ(estimate_seconds(), 100 / 0.25 + 50 / 0.25 + 40 / (7.25 / 4));
   EXPECT_DOUBLE_EQ(estimate_seconds(/*time_factor=*/1.5), estimate_seconds());
-  EXPECT_TRUE(estimate_work_seconds(work_, rates_).has_laggard(1.5));
+  EXPECT_TRUE(estimate_work_seconds(work_, rates_).has_tail_worker(1.5));
 }
 
 TEST_F(RemainingWorkTest, FinalOutputDoesNotHideTheWaitForTheLastSecondReads) {
@@ -55,9 +55,9 @@ TEST_F(RemainingWorkTest, FinalOutputDoesNotHideTheWaitForTheLastSecondReads) {
               .output_bytes = 100,
               .final_output_bytes = 90};
   }
-  EXPECT_FALSE(estimate_work_seconds(work_, rates_).has_laggard(1));
+  EXPECT_FALSE(estimate_work_seconds(work_, rates_).has_tail_worker(1));
   rates_[2][1].current = 0.25;
-  EXPECT_TRUE(estimate_work_seconds(work_, rates_).has_laggard(1));
+  EXPECT_TRUE(estimate_work_seconds(work_, rates_).has_tail_worker(1));
 }
 
 TEST_F(RemainingWorkTest, SlowDiskOfReplicatedInputCostsItsShareOfTheBandwidth) {
@@ -70,14 +70,14 @@ TEST_F(RemainingWorkTest, StragglersPaceBothPassesAtTheirMeasuredRates) {
   WorkSeconds seconds = estimate_work_seconds(work_, rates_);
   seconds.measured = {.scan = 160, .merge = 400};
   EXPECT_DOUBLE_EQ(seconds.get_total(0.5, 0.5), 560);
-  EXPECT_TRUE(seconds.has_laggard(1));
+  EXPECT_TRUE(seconds.has_tail_worker(1));
 }
 
 TEST_F(RemainingWorkTest, SlowLinkPacesBothPassesExceptForTheFinalOutput) {
   work_.members[2].link_seconds = {.scan = 500, .merge = 300};
   EXPECT_DOUBLE_EQ(estimate_seconds(), 500 + 300 + 20);
   EXPECT_DOUBLE_EQ(estimate_seconds(/*time_factor=*/1.5), estimate_seconds());
-  EXPECT_TRUE(estimate_work_seconds(work_, rates_).has_laggard(1));
+  EXPECT_TRUE(estimate_work_seconds(work_, rates_).has_tail_worker(1));
 }
 
 TEST_F(RemainingWorkTest, RebuildingCostsTimeOnlyWhileLostInputIsLeft) {

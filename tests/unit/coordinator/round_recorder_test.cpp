@@ -120,7 +120,7 @@ class RoundRecorderTest : public testing::Test {
   }
 
   // The last worker merges until 41 s with `work`, and the others until 21 s.
-  pb::Laggard explain_late_merge(const SecondOfWork& work, std::uint64_t received_count = 1000) {
+  pb::TailWorker explain_late_merge(const SecondOfWork& work, std::uint64_t received_count = 1000) {
     end_sample();
     report_all(Position::kMerge);
     work_.fill({.disk_busy_seconds = {1, 1}, .disk_bytes = {100, 100}});
@@ -133,11 +133,11 @@ class RoundRecorderTest : public testing::Test {
     report(kWorkerCount - 1, Position::kResult, received_count);
     const pb::PhaseBreakdown phase = describe_phase("merge");
     EXPECT_EQ(phase.late_worker_count(), 1);
-    EXPECT_THAT(describe_phase("sync").laggards(), testing::IsEmpty());
-    if (phase.laggards_size() != 1) return {};
-    EXPECT_EQ(phase.laggards(0).worker(), "worker-0009");
-    EXPECT_EQ(phase.laggards(0).lag_seconds(), 20);
-    return phase.laggards(0);
+    EXPECT_THAT(describe_phase("sync").tail_workers(), testing::IsEmpty());
+    if (phase.tail_workers_size() != 1) return {};
+    EXPECT_EQ(phase.tail_workers(0).worker(), "worker-0009");
+    EXPECT_EQ(phase.tail_workers(0).lag_seconds(), 20);
+    return phase.tail_workers(0);
   }
 
   WorkerMap workers_ = make_calibrated_workers(kWorkerCount);
@@ -225,9 +225,9 @@ TEST_F(RoundRecorderTest, RoundsOfMergeGroupsHaveTheirOwnPhases) {
 }
 
 TEST_F(RoundRecorderTest, LateWorkerWithOneSlowDisk) {
-  const pb::Laggard laggard = explain_late_merge({.disk_busy_seconds = {0.1, 1}, .disk_bytes = {10, 10}});
-  EXPECT_EQ(laggard.cause(), pb::Laggard::slow_disk);
-  EXPECT_EQ(laggard.evidence(), "disk 1 moved 10 B/s, the median disk 100 B/s");
+  const pb::TailWorker tail_worker = explain_late_merge({.disk_busy_seconds = {0.1, 1}, .disk_bytes = {10, 10}});
+  EXPECT_EQ(tail_worker.cause(), pb::TailWorker::slow_disk);
+  EXPECT_EQ(tail_worker.evidence(), "disk 1 moved 10 B/s, the median disk 100 B/s");
 }
 
 TEST_F(RoundRecorderTest, StarvedCpuIsBlamedBeforeTheDisksThatItSlowsDown) {
@@ -239,28 +239,28 @@ TEST_F(RoundRecorderTest, StarvedCpuIsBlamedBeforeTheDisksThatItSlowsDown) {
       get_worker(index).load.add_report(load, {});
     }
   }
-  const pb::Laggard laggard = explain_late_merge({.disk_busy_seconds = {1, 1}, .disk_bytes = {50, 50}});
-  EXPECT_EQ(laggard.cause(), pb::Laggard::slow_cpu);
-  EXPECT_THAT(laggard.evidence(), HasSubstr("10% of the median's speed"));
+  const pb::TailWorker tail_worker = explain_late_merge({.disk_busy_seconds = {1, 1}, .disk_bytes = {50, 50}});
+  EXPECT_EQ(tail_worker.cause(), pb::TailWorker::slow_cpu);
+  EXPECT_THAT(tail_worker.evidence(), HasSubstr("10% of the median's speed"));
 }
 
 TEST_F(RoundRecorderTest, LateWorkerWithALargerRange) {
-  const pb::Laggard laggard =
+  const pb::TailWorker tail_worker =
       explain_late_merge({.disk_busy_seconds = {1, 1}, .disk_bytes = {100, 100}}, /*received_count=*/2000);
-  EXPECT_EQ(laggard.cause(), pb::Laggard::more_work);
-  EXPECT_EQ(laggard.evidence(), "it received 2 kB, the median worker 1 kB");
+  EXPECT_EQ(tail_worker.cause(), pb::TailWorker::more_work);
+  EXPECT_EQ(tail_worker.evidence(), "it received 2 kB, the median worker 1 kB");
 }
 
 TEST_F(RoundRecorderTest, LateWorkerThatWasPaused) {
-  const pb::Laggard laggard = explain_late_merge({.sends_heartbeat = false});
-  EXPECT_EQ(laggard.cause(), pb::Laggard::fault);
-  EXPECT_EQ(laggard.evidence(), "it sent no heartbeat for 40 s");
+  const pb::TailWorker tail_worker = explain_late_merge({.sends_heartbeat = false});
+  EXPECT_EQ(tail_worker.cause(), pb::TailWorker::fault);
+  EXPECT_EQ(tail_worker.evidence(), "it sent no heartbeat for 40 s");
 }
 
 TEST_F(RoundRecorderTest, LateWorkerThatWaitedForItsOutput) {
-  const pb::Laggard laggard = explain_late_merge({.blocker = Blocker::kOutput});
-  EXPECT_EQ(laggard.cause(), pb::Laggard::waiting);
-  EXPECT_THAT(laggard.evidence(), HasSubstr("20 s longer for output"));
+  const pb::TailWorker tail_worker = explain_late_merge({.blocker = Blocker::kOutput});
+  EXPECT_EQ(tail_worker.cause(), pb::TailWorker::waiting);
+  EXPECT_THAT(tail_worker.evidence(), HasSubstr("20 s longer for output"));
 }
 
 TEST_F(RoundRecorderTest, LateWorkerWithoutEvidenceHasAnUnknownCause) {
@@ -275,9 +275,9 @@ TEST_F(RoundRecorderTest, WorkerThatHoldsUpAllOthersIsNamedAlthoughItIsNotLate) 
   report_all(Position::kExchange);
   const pb::PhaseBreakdown scan = describe_phase("scan");
   EXPECT_EQ(scan.late_worker_count(), 0);
-  ASSERT_EQ(scan.laggards_size(), 1);
-  EXPECT_EQ(scan.laggards(0).worker(), "worker-0003");
-  EXPECT_EQ(scan.laggards(0).cause(), pb::Laggard::slow_disk);
+  ASSERT_EQ(scan.tail_workers_size(), 1);
+  EXPECT_EQ(scan.tail_workers(0).worker(), "worker-0003");
+  EXPECT_EQ(scan.tail_workers(0).cause(), pb::TailWorker::slow_disk);
 }
 
 TEST_F(RoundRecorderTest, WaitForParityAfterTheLastResultIsAPhaseWithItsCause) {
@@ -289,9 +289,9 @@ TEST_F(RoundRecorderTest, WaitForParityAfterTheLastResultIsAPhaseWithItsCause) {
   run_until(21);
   const pb::PhaseBreakdown parity = describe_phase("parity");
   EXPECT_EQ(parity.all_seconds(), 21);
-  ASSERT_EQ(parity.laggards_size(), 1);
-  EXPECT_EQ(parity.laggards(0).worker(), "worker-0004");
-  EXPECT_EQ(parity.laggards(0).cause(), pb::Laggard::slow_disk);
+  ASSERT_EQ(parity.tail_workers_size(), 1);
+  EXPECT_EQ(parity.tail_workers(0).worker(), "worker-0004");
+  EXPECT_EQ(parity.tail_workers(0).cause(), pb::TailWorker::slow_disk);
 }
 
 TEST_F(RoundRecorderTest, LostWorkerIsAFaultAndDoesNotCountTowardTheQuantiles) {
@@ -302,8 +302,8 @@ TEST_F(RoundRecorderTest, LostWorkerIsAFaultAndDoesNotCountTowardTheQuantiles) {
   report_all(Position::kExchange);
   const pb::PhaseBreakdown scan = describe_phase("scan");
   EXPECT_EQ(scan.all_seconds(), 11);
-  ASSERT_EQ(scan.laggards_size(), 1);
-  EXPECT_EQ(scan.laggards(0).evidence(), "it is lost, after 10 s without a heartbeat");
+  ASSERT_EQ(scan.tail_workers_size(), 1);
+  EXPECT_EQ(scan.tail_workers(0).evidence(), "it is lost, after 10 s without a heartbeat");
   EXPECT_EQ(recorder_->describe_round(get_time()).timelines(kWorkerCount - 1).left_ms(), 11000);
 }
 
@@ -317,10 +317,10 @@ TEST_F(RoundRecorderTest, MemberThatAbandonsItsRangesIsNamedAlthoughItEndsFirst)
   report.mutable_round_progress()->set_abandonment_reason("disk 0");
   for (const std::size_t index : {0, 1, 1}) recorder_->add_report(index, report, /*is_truncated=*/false, get_time());
   const pb::PhaseBreakdown merge = describe_phase("merge");
-  ASSERT_EQ(merge.laggards_size(), 2);
-  EXPECT_EQ(merge.laggards(0).cause(), pb::Laggard::slow_disk);
-  EXPECT_EQ(merge.laggards(1).cause(), pb::Laggard::fault);
-  EXPECT_THAT(describe_phase("sync").laggards(), testing::IsEmpty());
+  ASSERT_EQ(merge.tail_workers_size(), 2);
+  EXPECT_EQ(merge.tail_workers(0).cause(), pb::TailWorker::slow_disk);
+  EXPECT_EQ(merge.tail_workers(1).cause(), pb::TailWorker::fault);
+  EXPECT_THAT(describe_phase("sync").tail_workers(), testing::IsEmpty());
 }
 
 TEST_F(RoundRecorderTest, TimesBeforeAFailoverAreAbsent) {
@@ -349,11 +349,11 @@ TEST(StoredBreakdownTest, ThousandRoundsOfThousandWorkersStayWithinTheLimitsAndK
     timeline.set_worker(fmt::format("worker-{}.example.com", index));
     timeline.mutable_end_ms()->Resize(5, 100'000'000);
   }
-  pb::Laggard laggard;
-  laggard.set_evidence(std::string(100, 'x'));
+  pb::TailWorker tail_worker;
+  tail_worker.set_evidence(std::string(100, 'x'));
   for (int index = 0; index < 5; ++index) {
     pb::PhaseBreakdown& phase = *template_round.add_phases();
-    for (int count = 0; count < kMaxLaggardCount; ++count) *phase.add_laggards() = laggard;
+    for (int count = 0; count < kMaxTailWorkerCount; ++count) *phase.add_tail_workers() = tail_worker;
   }
   pb::SortBreakdown breakdown;
   for (int index = 0; index < kRoundCount; ++index) {

@@ -149,20 +149,20 @@ class DegradedReadTest : public StorageTest {
 
   // Destroys or corrupts `count` nodes that are close enough to share groups, and calls `check` with each.
   void inject_faults(std::size_t count, const std::function<void(int node_index)>& check) {
-    std::vector<int> victims(std::min<std::size_t>(nodes_.size(), kMaxColumnCount / 2));
-    std::iota(victims.begin(), victims.end(), random_() % (nodes_.size() - victims.size() + 1));
-    std::ranges::shuffle(victims, random_);
-    victims.resize(count);
+    std::vector<int> damaged_indexes(std::min<std::size_t>(nodes_.size(), kMaxColumnCount / 2));
+    std::iota(damaged_indexes.begin(), damaged_indexes.end(), random_() % (nodes_.size() - damaged_indexes.size() + 1));
+    std::ranges::shuffle(damaged_indexes, random_);
+    damaged_indexes.resize(count);
     const WorkerAddresses all_addresses = addresses;
     std::vector<int> corrupt_indexes;
-    for (const int index : victims) {
+    for (const int index : damaged_indexes) {
       if (random_() % 2 == 0) {
         addresses.erase(fmt::format("w{}", index));
       } else {
         corrupt_node(corrupt_indexes.emplace_back(index));
       }
     }
-    for (const int index : victims) check(index);
+    for (const int index : damaged_indexes) check(index);
     for (const int index : corrupt_indexes) corrupt_node(index);
     addresses = all_addresses;
   }

@@ -111,6 +111,18 @@ TEST_F(ControlLinkTest, LeavesASilentLeaderAndRejectsItAfterwards) {
   EXPECT_EQ(handler.last_revision, 9);
 }
 
+TEST_F(ControlLinkTest, LeavesASilentStandbyEarlyOnlyAtItsFirstAttempt) {
+  FakeCoordinator leader(create_transport(), 5);
+  FakeCoordinator standby(create_transport(), 5);
+  standby.is_silent = true;
+  start_link({leader.get_listen_address(), standby.get_listen_address()});
+  ASSERT_TRUE(wait_for_revision(5));
+  leader.is_silent = true;
+  // The first heartbeat is due after a tenth of the failure timeout, so heartbeats measure the wait.
+  ASSERT_TRUE(net::poll_until([&] { return standby.heartbeat_count > 0; }));
+  EXPECT_GE(standby.registration_count, 2);
+}
+
 TEST_F(ControlLinkTest, RejectsADeposedLeaderAfterARestartWithADamagedDisk) {
   const FakeCoordinator old_leader(create_transport(), 5);
   const FakeCoordinator new_leader(create_transport(), 9);

@@ -28,7 +28,7 @@ pb::NodeHardware make_sampler_hardware(std::size_t memory_bytes, std::size_t dis
   return hardware;
 }
 
-// The parameter is the number of early chunk buffers for which the arena has room.
+// The parameter is the number of early chunk buffers for which the arena has space.
 class SamplerTest : public storage::StorageTest, public testing::WithParamInterface<std::size_t> {
  protected:
   // A single member, whose input has one copy on disk 0.

@@ -46,8 +46,8 @@ function listWorkers(rounds) {
   return names.sort((first, second) => getEnd(first) - getEnd(second));
 }
 
-function formatCause(laggard) {
-  return laggard.cause.replace('_', ' ');
+function formatCause(tailWorker) {
+  return tailWorker.cause.replace('_', ' ');
 }
 
 // Maps times and workers to pixels.
@@ -95,14 +95,15 @@ function createPhasePaths(layout, round) {
   return [...outlines].map(([name, outline]) => createSvgElement('path', {class: `${name} ${round.outcome}-round`, d: outline}));
 }
 
-function createLaggardMarkers(layout, round) {
-  return round.phases.flatMap((phase, index) => phase.laggards.flatMap((laggard) => {
-    const timeline = round.timelines.find(({worker}) => worker === laggard.worker);
+function createTailWorkerMarkers(layout, round) {
+  return round.phases.flatMap((phase, index) => phase.tail_workers.flatMap((tailWorker) => {
+    const timeline = round.timelines.find(({worker}) => worker === tailWorker.worker);
     if (!timeline) return [];
     const seconds = (timeline.end_ms[index] || timeline.left_ms) / 1000 || round.end_seconds;
-    const y = layout.getY(laggard.worker) + (layout.isLabeled ? layout.rowHeight - 3 : layout.rowHeight) / 2;
-    const marker = createSvgElement('circle', {class: laggard.cause, cx: layout.getX(seconds), cy: y, r: 4});
-    marker.append(createSvgElement('title', {}, `${laggard.worker}, ${formatCause(laggard)}: ${laggard.evidence}`));
+    const y = layout.getY(tailWorker.worker) + (layout.isLabeled ? layout.rowHeight - 3 : layout.rowHeight) / 2;
+    const marker = createSvgElement('circle', {class: tailWorker.cause, cx: layout.getX(seconds), cy: y, r: 4});
+    const title = `${tailWorker.worker}, ${formatCause(tailWorker)}: ${tailWorker.evidence}`;
+    marker.append(createSvgElement('title', {}, title));
     return [marker];
   }));
 }
@@ -135,7 +136,7 @@ export function drawTimeline(svg, job) {
     ...createBand(layout, 'commit', 'commit', job.elapsed_seconds - commitSeconds, job.elapsed_seconds),
     ...rounds.flatMap((round) => createPhasePaths(layout, round)),
     ...createAxes(layout, limitSeconds),
-    ...rounds.flatMap((round) => createLaggardMarkers(layout, round)));
+    ...rounds.flatMap((round) => createTailWorkerMarkers(layout, round)));
   return (y) => layout.workers[Math.floor((y - TOP_MARGIN) / layout.rowHeight)];
 }
 
@@ -179,9 +180,10 @@ export function listPhaseRows(breakdown) {
     describeWaits(shares.waiting_for ?? {})]));
 }
 
-// Returns [phase, worker, lag, cause, evidence] for each laggard.
-export function listLaggardRows(breakdown) {
-  return breakdown.rounds.flatMap((round) => round.phases.flatMap((phase) => phase.laggards.map((laggard) => [
-    `${round.number} ${phase.name}`, laggard.worker, laggard.lag_seconds > 0 ? formatDuration(laggard.lag_seconds) : '',
-    formatCause(laggard), laggard.evidence])));
+// Returns [phase, worker, lag, cause, evidence] for each tail worker.
+export function listTailWorkerRows(breakdown) {
+  return breakdown.rounds.flatMap((round) => round.phases.flatMap((phase) => phase.tail_workers.map((tailWorker) => [
+    `${round.number} ${phase.name}`, tailWorker.worker,
+    tailWorker.lag_seconds > 0 ? formatDuration(tailWorker.lag_seconds) : '',
+    formatCause(tailWorker), tailWorker.evidence])));
 }

@@ -1,6 +1,6 @@
 // Polls the API and fills the page. The URL fragment may hold token=TOKEN, which is removed at once, and job=ID.
 import {
-  describeWorkerTimeline, drawTimeline, listBreakdownFacts, listLaggardRows, listPhaseRows, PHASE_HEADINGS,
+  describeWorkerTimeline, drawTimeline, listBreakdownFacts, listTailWorkerRows, listPhaseRows, PHASE_HEADINGS,
 } from './breakdown.js';
 import {
   describeDiskSpace, describeNode, drawHeatMap, drawUtilization, formatDuration, formatPercent, formatSize,
@@ -83,10 +83,10 @@ function showBreakdown() {
   setContent('timeline-detail',
     describeWorkerTimeline(breakdown, selectedTimelineWorker) || 'Select a row for the times of its worker.');
   fillTable('phases', PHASE_HEADINGS, listPhaseRows(breakdown));
-  const laggardRows = listLaggardRows(breakdown).map(([phase, worker, lag, cause, evidence]) =>
+  const tailWorkerRows = listTailWorkerRows(breakdown).map(([phase, worker, lag, cause, evidence]) =>
     [phase, createName(worker), lag, cause, createElement('span', 'text', evidence)]);
-  getElement('laggard-section').hidden = laggardRows.length === 0;
-  fillTable('laggards', ['Phase', 'Laggard', 'Lag', 'Cause', 'Evidence'], laggardRows);
+  getElement('tail-worker-section').hidden = tailWorkerRows.length === 0;
+  fillTable('tail-workers', ['Phase', 'Tail worker', 'Lag', 'Cause', 'Evidence'], tailWorkerRows);
 }
 
 function showComparison(job, jobs) {
@@ -128,8 +128,14 @@ function showJob(job, jobs) {
   showComparison(job, jobs);
   showChart();
   showBreakdown();
-  const events = job.events.map((event, index) =>
-    [index + 1, formatDuration(event.elapsed_seconds), event.kind, createElement('span', 'text', event.message)]);
+  let eventCount = 0;
+  const events = job.events.flatMap((event) => {
+    const omittedCount = event.omitted_event_count;
+    eventCount += omittedCount + 1;
+    const message = createElement('span', 'text', event.message);
+    const row = [eventCount, formatDuration(event.elapsed_seconds), event.kind, message];
+    return omittedCount > 0 ? [['', '', '', `${omittedCount} omitted`], row] : [row];
+  });
   fillTable('events', ['No.', 'At', 'Event', 'Details'], events.reverse());
 }
 

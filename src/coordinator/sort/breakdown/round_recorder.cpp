@@ -203,8 +203,8 @@ void RoundRecorder::record_abandonment(std::size_t index) {
   if (worker == nullptr || !is_working(members_[index])) return;
   const bool has_fault = std::ranges::any_of(
       worker->disks, [](const pb::DiskStatus& disk) { return disk.is_unresponsive() || !disk.failure().empty(); });
-  pb::Laggard& departure = phases_[members_[index].phase_index].records[index].departure.emplace();
-  departure.set_cause(has_fault ? pb::Laggard::fault : pb::Laggard::slow_disk);
+  pb::TailWorker& departure = phases_[members_[index].phase_index].records[index].departure.emplace();
+  departure.set_cause(has_fault ? pb::TailWorker::fault : pb::TailWorker::slow_disk);
   departure.set_evidence(fmt::format("a disk with its runs {}, so it abandoned its ranges",
                                      has_fault ? "failed or hung" : "was too slow"));
 }
@@ -238,8 +238,8 @@ void RoundRecorder::remove_member(std::size_t index, const std::string& reason, 
   measure_member(index, /*min_seconds=*/0);
   // The phase after the sample begins with the ranges.
   const int phase_index = member.phase_index == 1 && !phases_[1].has_begun ? 0 : member.phase_index;
-  pb::Laggard& departure = phases_[phase_index].records[index].departure.emplace();
-  departure.set_cause(pb::Laggard::fault);
+  pb::TailWorker& departure = phases_[phase_index].records[index].departure.emplace();
+  departure.set_cause(pb::TailWorker::fault);
   departure.set_evidence(reason);
   const WorkerInfo* worker = find_worker(index);
   const double silent_seconds = now.clock_seconds - member.heartbeat_seconds;
@@ -247,7 +247,7 @@ void RoundRecorder::remove_member(std::size_t index, const std::string& reason, 
     departure.set_evidence(
         fmt::format("{}, after {} without a heartbeat", reason, format_duration(Seconds(silent_seconds))));
   } else if (worker != nullptr && worker->is_live && worker->slowness) {
-    blame_slow_part({.slowness = *worker->slowness}, departure);
+    attribute_to_slow_part({.slowness = *worker->slowness}, departure);
     departure.set_evidence(departure.evidence() + ", so it left the round");
   }
   member.left_seconds = std::max(now.elapsed_seconds, std::numeric_limits<double>::min());
@@ -302,7 +302,7 @@ pb::PhaseBreakdown RoundRecorder::describe_phase(int phase_index, double start_s
   const double measured_seconds = state.window_activity.seconds / static_cast<double>(members_.size());
   if (measured_seconds > 0 && measured_seconds < kMaxMeasuredFactor * window_seconds)
     *description.mutable_shares() = make_time_shares(state.window_activity);
-  find_laggards(names_, state.records, round_activities_, now_seconds, description);
+  find_tail_workers(names_, state.records, round_activities_, now_seconds, description);
   return description;
 }
 
@@ -319,7 +319,7 @@ void RoundRecorder::add_closing_phase(double start_seconds, pb::RoundBreakdown& 
   phase.set_start_seconds(start_seconds);
   phase.set_all_seconds(round.end_seconds());
   if (state.window_activity.seconds > 0) *phase.mutable_shares() = make_time_shares(state.window_activity);
-  find_laggards(names_, state.records, round_activities_, round.end_seconds(), phase);
+  find_tail_workers(names_, state.records, round_activities_, round.end_seconds(), phase);
 }
 
 double RoundRecorder::count_uplink_bytes() const {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/sort/breakdown/laggards.h"
+#include "coordinator/sort/breakdown/tail_workers.h"
 #include "proto/control.pb.h"
 
 namespace pipesort::coordinator {

@@ -82,7 +82,7 @@ double WorkSeconds::get_total(double scan_factor, double merge_factor) const {
                    measured.merge});
 }
 
-bool WorkSeconds::has_laggard(double time_factor) const {
+bool WorkSeconds::has_tail_worker(double time_factor) const {
   const auto pass = mean.scan > 0 ? &PassSeconds::scan : &PassSeconds::merge;
   // The final output would hide that the last second reads wait for one disk.
   const double later_seconds = mean.scan > 0 ? 0 : final_seconds;

@@ -85,7 +85,7 @@ struct WorkSeconds {
   // so the larger of the two counts.
   double get_total(double scan_factor, double merge_factor) const;
   // Returns whether the current pass waits for one disk or member, so that its pace says nothing about the others.
-  bool has_laggard(double time_factor) const;
+  bool has_tail_worker(double time_factor) const;
 };
 
 // Returns `start` with the spills that `end`, a later state of the same members, proves it to have had ahead. The

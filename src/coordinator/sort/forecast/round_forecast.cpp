@@ -95,7 +95,7 @@ void RoundForecast::measure_pace(const RemainingWork& work, const WorkSeconds& s
   start->work.costs = work.costs;
   const double max_seconds = kReportTimeoutFraction * context_.get_options().failure_timeout_seconds;
   const bool has_paused_member = end.creation_seconds - start->creation_seconds > max_seconds;
-  if (has_paused_member || seconds.has_laggard(later_time_factor_)) return;
+  if (has_paused_member || seconds.has_tail_worker(later_time_factor_)) return;
   const auto pass = is_merging_ ? &PassSeconds::merge : &PassSeconds::scan;
   const double start_seconds =
       predict_mean_seconds(is_merging_ ? start->work : correct_spills(start->work, work)).*pass;

@@ -63,7 +63,7 @@ void ModelHop::receive_frame(ModelHop& sender, std::uint32_t sender_index, std::
   if (frame.pages.empty() || !receiver_.is_accepting(sender_index)) return;
 
   std::vector<Buffer> buffers = receiver_.try_start_frame(sender_index, std::vector(frame.pages.size(), kPageSize));
-  if (buffers.empty()) throw InvariantViolation("granted pages have no room");
+  if (buffers.empty()) throw InvariantViolation("granted pages have no space");
   for (std::size_t index = 0; index < buffers.size(); ++index) {
     arrived_pages_.emplace_back(std::move(frame.pages[index])).buffer = std::move(buffers[index]);
   }

@@ -8,7 +8,7 @@
 
 namespace pipesort::coordinator {
 
-// The time for which find_slow_parts() has blamed a worker, weighted by the evidence.
+// The time for which find_slow_parts() has reported a worker, weighted by the evidence.
 struct SlowPartEvidence {
   double seconds = 0;
   // The latest finding.
@@ -36,19 +36,19 @@ struct WorkerPhase {
   double silent_seconds = 0;
   std::optional<std::size_t> hung_disk_index;
   // Present if it has left the round, or abandoned its ranges, in this phase.
-  std::optional<pb::Laggard> departure;
+  std::optional<pb::TailWorker> departure;
 };
 
 inline constexpr double kUnknownSeconds = -1;
-inline constexpr int kMaxLaggardCount = 5;
+inline constexpr int kMaxTailWorkerCount = 5;
 
-// Sets `laggards` and `late_worker_count` of `phase`, which has its name, times and shares. `workers` and `records` are
-// parallel, and so is `round_activities`, from which the typical rates follow. A worker that has not ended the phase is
-// late by the time up to `now_seconds`. Takes about linear time.
-void find_laggards(std::span<const std::string> workers, std::span<const WorkerPhase> records,
-                   std::span<const Activity> round_activities, double now_seconds, pb::PhaseBreakdown& phase);
+// Sets `tail_workers` and `late_worker_count` of `phase`, which has its name, times and shares. `workers` and `records`
+// are parallel, and so is `round_activities`, from which the typical rates follow. A worker that has not ended the
+// phase is late by the time up to `now_seconds`. Takes about linear time.
+void find_tail_workers(std::span<const std::string> workers, std::span<const WorkerPhase> records,
+                       std::span<const Activity> round_activities, double now_seconds, pb::PhaseBreakdown& phase);
 
-// Sets the cause and the evidence of `laggard`.
-void blame_slow_part(const SlowPartEvidence& evidence, pb::Laggard& laggard);
+// Sets the cause and the evidence of `tail_worker`.
+void attribute_to_slow_part(const SlowPartEvidence& evidence, pb::TailWorker& tail_worker);
 
 }  // namespace pipesort::coordinator

@@ -1,4 +1,4 @@
-#include "coordinator/sort/breakdown/laggards.h"
+#include "coordinator/sort/breakdown/tail_workers.h"
 
 #include <fmt/format.h>
 
@@ -54,13 +54,14 @@ bool waits_for_workers(const pb::TimeShares& shares) {
   return share > shares.waiting() / 2;
 }
 
-bool set_cause(pb::Laggard::Cause cause, std::string evidence, pb::Laggard& laggard) {
-  laggard.set_cause(cause);
-  laggard.set_evidence(std::move(evidence));
+bool set_cause(pb::TailWorker::Cause cause, std::string evidence, pb::TailWorker& tail_worker) {
+  tail_worker.set_cause(cause);
+  tail_worker.set_evidence(std::move(evidence));
   return true;
 }
 
-// Compares single workers with the median worker of one phase. Each blame_ method returns whether it has set the cause.
+// Compares single workers with the median worker of one phase. Each attribute_to_ method returns whether it has set the
+// cause.
 class CauseFinder {
  public:
   CauseFinder(std::span<const WorkerPhase> records, std::span<const Activity> round_activities, bool has_senders)
@@ -87,35 +88,38 @@ class CauseFinder {
     return find_median(std::move(values));
   }
 
-  void explain_lag(const WorkerPhase& record, pb::Laggard& laggard) const {
-    const double min_seconds = kMinExplainedFraction * laggard.lag_seconds();
+  void explain_lag(const WorkerPhase& record, pb::TailWorker& tail_worker) const {
+    const double min_seconds = kMinExplainedFraction * tail_worker.lag_seconds();
     const Activity& activity = record.late_activity.seconds > 0 ? record.late_activity : record.activity;
     // A starved CPU prolongs the requests of disks and links too, so it goes first.
-    if (blame_fault(record, min_seconds, laggard) || blame_cpu(activity, laggard) || blame_disks(activity, laggard) ||
-        blame_part(record.slow_part, min_seconds, laggard) || blame_disks(record.activity, laggard) ||
-        blame_work(record, min_seconds, /*is_sender=*/has_senders_, laggard) || blame_link(activity, laggard) ||
-        blame_waits(record, min_seconds, laggard)) {
+    if (attribute_to_fault(record, min_seconds, tail_worker) || attribute_to_cpu(activity, tail_worker) ||
+        attribute_to_disks(activity, tail_worker) || attribute_to_part(record.slow_part, min_seconds, tail_worker) ||
+        attribute_to_disks(record.activity, tail_worker) ||
+        attribute_to_work(record, min_seconds, /*is_sender=*/has_senders_, tail_worker) ||
+        attribute_to_link(activity, tail_worker) || attribute_to_waits(record, min_seconds, tail_worker)) {
       return;
     }
-    set_cause(pb::Laggard::unknown, describe_load(activity), laggard);
+    set_cause(pb::TailWorker::unknown, describe_load(activity), tail_worker);
   }
 
   // Returns false if nothing distinguishes the worker from those that wait. `has_idle_peers` says that they mostly wait
   // for other workers.
   bool explain_holdup(const WorkerPhase& record, double typical_peak_share, bool has_idle_peers,
-                      pb::Laggard& laggard) const {
+                      pb::TailWorker& tail_worker) const {
     const Activity& activity = record.window_activity;
     const double min_seconds = kMinExplainedFraction * activity.seconds;
-    if (blame_fault(record, min_seconds, laggard) || blame_part(record.window_slow_part, min_seconds, laggard))
+    if (attribute_to_fault(record, min_seconds, tail_worker) ||
+        attribute_to_part(record.window_slow_part, min_seconds, tail_worker))
       return true;
     // Workers that wait for grants or their output may well do so because of the uplinks.
-    if (has_idle_peers && (blame_cpu(activity, laggard) || blame_disks(activity, laggard))) return true;
+    if (has_idle_peers && (attribute_to_cpu(activity, tail_worker) || attribute_to_disks(activity, tail_worker)))
+      return true;
     const double peak_share = get_peak_share(activity);
     if (peak_share < std::max(kBusyFraction, typical_peak_share + kMinPeakShareGap)) return false;
-    return blame_cpu(activity, laggard) || blame_disks(activity, laggard) ||
-           blame_work(record, min_seconds, /*is_sender=*/false, laggard) ||
-           (has_senders_ && blame_work(record, min_seconds, /*is_sender=*/true, laggard)) ||
-           blame_link(activity, laggard);
+    return attribute_to_cpu(activity, tail_worker) || attribute_to_disks(activity, tail_worker) ||
+           attribute_to_work(record, min_seconds, /*is_sender=*/false, tail_worker) ||
+           (has_senders_ && attribute_to_work(record, min_seconds, /*is_sender=*/true, tail_worker)) ||
+           attribute_to_link(activity, tail_worker);
   }
 
   // Returns those that have also been busy.
@@ -141,59 +145,63 @@ class CauseFinder {
                        100 * activity.get_share(activity.cpu_seconds));
   }
 
-  static bool blame_fault(const WorkerPhase& record, double min_seconds, pb::Laggard& laggard) {
+  static bool attribute_to_fault(const WorkerPhase& record, double min_seconds, pb::TailWorker& tail_worker) {
     if (record.silent_seconds > min_seconds)
-      return set_cause(pb::Laggard::fault, "it sent no heartbeat for " + format_lag(record.silent_seconds), laggard);
+      return set_cause(pb::TailWorker::fault, "it sent no heartbeat for " + format_lag(record.silent_seconds),
+                       tail_worker);
     return record.hung_disk_index &&
-           set_cause(pb::Laggard::fault, fmt::format("disk {} completed no request", *record.hung_disk_index), laggard);
+           set_cause(pb::TailWorker::fault, fmt::format("disk {} completed no request", *record.hung_disk_index),
+                     tail_worker);
   }
 
-  static bool blame_part(const SlowPartEvidence& evidence, double min_seconds, pb::Laggard& laggard) {
+  static bool attribute_to_part(const SlowPartEvidence& evidence, double min_seconds, pb::TailWorker& tail_worker) {
     if (evidence.seconds <= std::max(min_seconds, kMinLateSeconds)) return false;
-    blame_slow_part(evidence, laggard);
+    attribute_to_slow_part(evidence, tail_worker);
     return true;
   }
 
-  bool blame_disks(const Activity& activity, pb::Laggard& laggard) const {
+  bool attribute_to_disks(const Activity& activity, pb::TailWorker& tail_worker) const {
     const std::vector<std::size_t> indexes = list_slow_disks(activity);
     double max_rate = 0;
     for (const std::size_t index : indexes) max_rate = std::max(max_rate, get_disk_rate(activity.disks[index]));
     return !indexes.empty() &&
-           set_cause(pb::Laggard::slow_disk,
+           set_cause(pb::TailWorker::slow_disk,
                      fmt::format("disk{} {} moved {}, the median disk {}", indexes.size() > 1 ? "s" : "",
                                  fmt::join(indexes, ", "), format_rate(max_rate), format_rate(disk_rate_)),
-                     laggard);
+                     tail_worker);
   }
 
-  bool blame_work(const WorkerPhase& record, double min_seconds, bool is_sender, pb::Laggard& laggard) const {
+  bool attribute_to_work(const WorkerPhase& record, double min_seconds, bool is_sender,
+                         pb::TailWorker& tail_worker) const {
     const auto field = is_sender ? &WorkerPhase::scanned_bytes : &WorkerPhase::received_bytes;
     const double bytes = record.*field;
     const double typical_bytes = find_typical(std::mem_fn(field));
     const double seconds = std::max(record.activity.seconds, record.window_activity.seconds);
     return bytes > kMinWorkFactor * typical_bytes && seconds * (1 - typical_bytes / bytes) >= min_seconds &&
-           set_cause(pb::Laggard::more_work,
+           set_cause(pb::TailWorker::more_work,
                      fmt::format("it {} {}, the median worker {}", is_sender ? "scanned" : "received",
                                  format_size(std::llround(bytes)), format_size(std::llround(typical_bytes))),
-                     laggard);
+                     tail_worker);
   }
 
-  bool blame_cpu(const Activity& activity, pb::Laggard& laggard) const {
+  bool attribute_to_cpu(const Activity& activity, pb::TailWorker& tail_worker) const {
     if (activity.get_share(activity.runnable_seconds) < kBusyFraction) return false;
     return is_slow(get_cpu_rate(activity), cpu_rate_) &&
            set_cause(
-               pb::Laggard::slow_cpu,
+               pb::TailWorker::slow_cpu,
                fmt::format("its CPU worked at {:.0f}% of the median's speed", 100 * get_cpu_rate(activity) / cpu_rate_),
-               laggard);
+               tail_worker);
   }
 
   // The link is full at its calibrated rate, so that rate is low, or the worker has more to transfer.
-  bool blame_link(const Activity& activity, pb::Laggard& laggard) const {
+  bool attribute_to_link(const Activity& activity, pb::TailWorker& tail_worker) const {
     if (activity.get_share(activity.link_seconds) < kBusyFraction) return false;
     const bool has_slow_link = is_slow(2 * get_link_rate(activity), link_rate_);
-    return set_cause(has_slow_link ? pb::Laggard::slow_link : pb::Laggard::more_work, describe_load(activity), laggard);
+    return set_cause(has_slow_link ? pb::TailWorker::slow_link : pb::TailWorker::more_work, describe_load(activity),
+                     tail_worker);
   }
 
-  bool blame_waits(const WorkerPhase& record, double min_seconds, pb::Laggard& laggard) const {
+  bool attribute_to_waits(const WorkerPhase& record, double min_seconds, pb::TailWorker& tail_worker) const {
     std::array<double, kWaitForUnknown> excess_seconds{};
     for (std::size_t cause = 0; cause < excess_seconds.size(); ++cause) {
       excess_seconds[cause] = record.activity.wait_seconds[cause] - find_typical([&](const WorkerPhase& other) {
@@ -202,11 +210,11 @@ class CauseFinder {
     }
     const auto* longest = std::ranges::max_element(excess_seconds);
     return *longest > min_seconds &&
-           set_cause(pb::Laggard::waiting,
+           set_cause(pb::TailWorker::waiting,
                      fmt::format("it waited {} longer for {} than the median worker{}", format_lag(*longest),
                                  kWaitCauseNames[longest - excess_seconds.begin()],
                                  record.has_rebuilt_input ? ", and rebuilt lost input" : ""),
-                     laggard);
+                     tail_worker);
   }
 
   std::span<const WorkerPhase> records_;
@@ -240,34 +248,34 @@ std::vector<std::pair<double, std::size_t>> list_late_workers(std::span<const Wo
 
 }  // namespace
 
-void blame_slow_part(const SlowPartEvidence& evidence, pb::Laggard& laggard) {
+void attribute_to_slow_part(const SlowPartEvidence& evidence, pb::TailWorker& tail_worker) {
   const bool is_cpu = evidence.slowness.part() == pb::Slowness::cpu;
   const char* part = is_cpu ? "CPU" : (evidence.is_uplink ? "rack's uplink" : "link");
-  set_cause(is_cpu ? pb::Laggard::slow_cpu : pb::Laggard::slow_link,
-            fmt::format("its {} had {}", part, describe_pace(evidence.slowness)), laggard);
+  set_cause(is_cpu ? pb::TailWorker::slow_cpu : pb::TailWorker::slow_link,
+            fmt::format("its {} had {}", part, describe_pace(evidence.slowness)), tail_worker);
 }
 
-void find_laggards(std::span<const std::string> workers, std::span<const WorkerPhase> records,
-                   std::span<const Activity> round_activities, double now_seconds, pb::PhaseBreakdown& phase) {
+void find_tail_workers(std::span<const std::string> workers, std::span<const WorkerPhase> records,
+                       std::span<const Activity> round_activities, double now_seconds, pb::PhaseBreakdown& phase) {
   const CauseFinder finder(records, round_activities, /*has_senders=*/phase.name() == "scan");
-  const auto add_laggard = [&](std::size_t index, pb::Laggard laggard) {
-    laggard.set_worker(workers[index]);
-    if (phase.laggards_size() < kMaxLaggardCount &&
-        std::ranges::count(phase.laggards(), workers[index], &pb::Laggard::worker) == 0) {
-      *phase.add_laggards() = std::move(laggard);
+  const auto add_tail_worker = [&](std::size_t index, pb::TailWorker tail_worker) {
+    tail_worker.set_worker(workers[index]);
+    if (phase.tail_workers_size() < kMaxTailWorkerCount &&
+        std::ranges::count(phase.tail_workers(), workers[index], &pb::TailWorker::worker) == 0) {
+      *phase.add_tail_workers() = std::move(tail_worker);
     }
   };
   for (std::size_t index = 0; index < records.size(); ++index) {
-    if (records[index].departure) add_laggard(index, *records[index].departure);
+    if (records[index].departure) add_tail_worker(index, *records[index].departure);
   }
 
   const std::vector<std::pair<double, std::size_t>> lags = list_late_workers(records, finder, now_seconds, phase);
   phase.set_late_worker_count(lags.size());
-  std::vector<std::pair<std::size_t, pb::Laggard>> late_laggards;
-  for (const auto& [lag, index] : std::span(lags).first(std::min<std::size_t>(lags.size(), kMaxLaggardCount))) {
-    pb::Laggard& laggard = late_laggards.emplace_back(index, pb::Laggard()).second;
-    laggard.set_lag_seconds(lag);
-    finder.explain_lag(records[index], laggard);
+  std::vector<std::pair<std::size_t, pb::TailWorker>> late_tail_workers;
+  for (const auto& [lag, index] : std::span(lags).first(std::min<std::size_t>(lags.size(), kMaxTailWorkerCount))) {
+    pb::TailWorker& tail_worker = late_tail_workers.emplace_back(index, pb::TailWorker()).second;
+    tail_worker.set_lag_seconds(lag);
+    finder.explain_lag(records[index], tail_worker);
   }
 
   // Steps and grants keep the workers together, so the one that holds up the others need not end later than they do.
@@ -286,16 +294,17 @@ void find_laggards(std::span<const std::string> workers, std::span<const WorkerP
              2 * record.window_activity.get_share(record.window_slow_part.seconds + record.silent_seconds);
     };
     std::ranges::stable_sort(suspects, std::greater(), get_suspicion);
-    suspects.resize(std::min<std::size_t>(suspects.size(), kMaxLaggardCount / 2));
+    suspects.resize(std::min<std::size_t>(suspects.size(), kMaxTailWorkerCount / 2));
     for (const std::size_t index : suspects) {
-      pb::Laggard laggard;
-      if (!finder.explain_holdup(records[index], typical_share, waits_for_workers(phase.shares()), laggard)) continue;
+      pb::TailWorker tail_worker;
+      if (!finder.explain_holdup(records[index], typical_share, waits_for_workers(phase.shares()), tail_worker))
+        continue;
       const auto late = std::ranges::find(lags, index, &std::pair<double, std::size_t>::second);
-      if (late != lags.end()) laggard.set_lag_seconds(late->first);
-      add_laggard(index, std::move(laggard));
+      if (late != lags.end()) tail_worker.set_lag_seconds(late->first);
+      add_tail_worker(index, std::move(tail_worker));
     }
   }
-  for (auto& [index, laggard] : late_laggards) add_laggard(index, std::move(laggard));
+  for (auto& [index, tail_worker] : late_tail_workers) add_tail_worker(index, std::move(tail_worker));
 }
 
 }  // namespace pipesort::coordinator
