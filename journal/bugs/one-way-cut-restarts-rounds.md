@@ -9,3 +9,5 @@ By the code, the job would have failed at its limit of aborted rounds.
 **Likely cause.** One broken link does not show which end is at fault. Once the evicted workers are avoided too, the round cannot do without the faulty one.
 
 **Open.** No fix was tried, the find was not repeated, and it has no test. Whether 0.4.1 has it is unknown.
+A later attempt without the preemption cut one of four workers off from one peer, and after the first eviction from all. In one of four variants the
+sort evicted the healthy peer, and left the faulty worker out after three failed rebuilds. All four sorts succeeded, with the right output.

@@ -76,10 +76,6 @@ void RoundMachine::apply_exchange_status(const exchange::ExchangeStatus& status)
   count_sorted_steps();
 }
 
-bool RoundMachine::is_lost(std::uint32_t member_index) const {
-  return std::ranges::count(update_.lost_member_indexes(), member_index) > 0;
-}
-
 sort::KeyRangeMessages RoundMachine::get_target_ranges(const ChunkRead& read) const {
   if (read.step > 0) return sort::cut_ranges(update_.ranges(), update_.reread(), read.step, sort::CutSide::kAbove);
   if (read.cut_step == 0) return update_.ranges();

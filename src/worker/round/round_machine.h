@@ -45,7 +45,6 @@ class RoundMachine {
   bool has_ranges() const { return !update_.ranges().empty(); }
   // The member's own ranges, ascending. It has none in a distribution round.
   const std::vector<pb::KeyRange>& get_own_ranges() const { return own_ranges_; }
-  bool is_lost(std::uint32_t member_index) const;
 
   // The scan lasts until the sender has taken its last marker, or the round is truncated.
   bool is_scanning() const { return !sender_.is_finished() && !update_.is_truncated(); }
