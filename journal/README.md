@@ -179,6 +179,7 @@ called the accumulator.
 
 - [named-clients](named-clients.md): Tokens, roles and the audit log.
 - [listed-tokens](listed-tokens.md): Tokens that the catalog lists, and one catalog for each worker.
+- [tokens-after-a-failover](tokens-after-a-failover.md): How a new leader tells a failover from a restored etcd volume.
 - [token-limits-and-leases](token-limits-and-leases.md): Limits of a token, and permissions that end with their lease.
 - [catalog-encryption](catalog-encryption.md): Keeping record keys out of etcd.
 - [request-limits-and-fuzzing](request-limits-and-fuzzing.md): Limits on requests, and what fuzzing found.

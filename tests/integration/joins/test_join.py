@@ -268,7 +268,7 @@ def test_unsampled_key_with_too_many_pairs_is_refused_without_producing_them(sta
         put_sorted(cluster, "input", [struct.pack(">I", key) for key in keys], "0:4")
         set_free_space(cluster, 20e9)
         stderr = cluster.run("join", "input", "input", "output", expected_exit_code=EXIT_REFUSED).stderr
-        assert "more than all disks have room for" in stderr
+        assert "more than fit on all disks" in stderr
 
 
 def test_output_that_cannot_fit_is_refused_and_a_small_one_is_not(start_cluster, payments):
