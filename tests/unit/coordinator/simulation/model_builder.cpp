@@ -13,6 +13,10 @@ using LimitKind = worker::OutputEnd::Kind;
 constexpr std::uint64_t kStripeRecordCount = 3;
 constexpr std::size_t kSortThreadCount = 2;
 
+bool is_member_lost(const worker::RoundMachine& machine, std::uint32_t member_index) {
+  return std::ranges::count(machine.get_update().lost_member_indexes(), member_index) > 0;
+}
+
 }  // namespace
 
 ModelBuilder::ModelBuilder(ModelMember& member) : member_(member), is_slowest_(member.world.choose_percent(30)) {}
@@ -96,7 +100,8 @@ bool ModelBuilder::is_merge_held() const {
   if (!is_slowest_ || limit_.kind != LimitKind::kComplete || member_.machine.get_update().is_truncated()) return false;
   for (std::uint32_t index = 0; std::cmp_less(index, member_.spec.members_size()); ++index) {
     const ModelMember* peer = member_.find_peer(index);
-    if (peer != nullptr && !member_.machine.is_lost(index) && !peer->exchange.get_status().is_sealed()) return true;
+    if (peer != nullptr && !is_member_lost(member_.machine, index) && !peer->exchange.get_status().is_sealed())
+      return true;
   }
   return false;
 }
@@ -191,7 +196,7 @@ pb::FinishedRange ModelBuilder::write_range(TaggedRecords records) {
 void ModelBuilder::write_replicas(const pb::OutputCandidate& candidate, pb::DataFile& file) const {
   for (const pb::OutputTarget& target : candidate.targets()) {
     ModelWorker& holder = member_.get_worker(target.member_index());
-    if (member_.machine.is_lost(target.member_index()) || !member_.can_reach(target.member_index()) ||
+    if (is_member_lost(member_.machine, target.member_index()) || !member_.can_reach(target.member_index()) ||
         !holder.write_file(target.disk_index(), member_.spec.output_dataset_id(), file.id())) {
       continue;
     }
