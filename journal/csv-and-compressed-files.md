@@ -46,3 +46,13 @@ Formatting rows again would change `7` to `7.00`, the quotes and the separator. 
 types of the key columns, and each record carries its row as written. At first one `n/a` made a whole column text, so that
 100 preceded 30. A mixed column now has a text field and a number field, as a spreadsheet sorts it. The cost is that one
 long row pads all. 3 million rows of 298 MB took 3.6 s with both passes, and matched `sort -s`.
+
+## Saved files, and the loop over the fields
+
+71 variants of a CSV file, as spreadsheets and people save them, showed no misread value with a schema. Without one, `1e-05` sorted as text, and now
+sorts as a number. A row of only separators stays a record if the schema allows blanks in all fields, because other programs write a row of nulls so.
+Of 168 public copybooks, 136 were accepted, and the 11 that state their record size agree with it. The others have `OCCURS DEPENDING ON`, procedure code,
+usages that depend on the compiler, or irregular syntax.
+
+The conversion called a lambda for each cell, and reloaded its members after each write to the record. With the usual case in the loop itself, and the short
+copy always inlined, simultaneous runs gave 437, 354 and 365 MB/s against 360, 327 and 298.

@@ -58,6 +58,7 @@ AWS documents a conflict (409) for an upload that spans a deletion of its object
 deletion of the old one. They now begin after it. The earlier rollback remains for a crash in between. After a conflict, the job stages the
 marker again, so the catalog knows each upload that can be completed. A cleanup cannot, because the marker may list 100,000 objects and is
 not in the catalog. The data objects have unique names, so their completions lost the condition, and cannot conflict. All this is tested against the mock.
+A cancellation at each of a replacement's last 34 requests, before and after its effect, left exactly one complete export and no upload in all 68 cases.
 
 ## Imports
 
@@ -75,6 +76,9 @@ docs/object-storage.md has the current figures, which are 1.04 to 1.17 times the
 | Disks of 20 MB/s, and a limit of 3.75 s for the export and 7.5 s for the import | 1.58 and 1.35 to 1.43 times the limit | The guess was that reading and sending hardly overlap. But the disks were busy for 96% of the transfer, and sought every 0.57 MB, because 10 or 16 streams shared 256 MiB. With four streams, the export takes 1.29 (43 seeks for each disk instead of 132) and the import 1.21 to 1.33 (104 instead of 269). The export's other steps take 0.45 s |
 | The export of a sort's output with two replicas | 1.44 to 1.58 times the mean disk's time | The guess was 16 readers that seek. But the sort had left 57 to 98 MB on the disks. The export took 5.9 s, which is 1.2 times the fullest disk's 4.9 s, and `verify` 5.0 s |
 | 32 workers with a limit of 1.7 s and 1.5 s | 4.9 s and 3.5 s, in one run | Not separated from the mock, which is one Python process and had to move 600 MB/s |
+
+The short export was measured again at 1.31 and 1.34. Its busiest disk works for 1.13 times the limit, the last parts add 0.25 s, and the steps before and after
+the upload 0.4 s, which are about 20 round trips in a row. Overlapping those that may overlap would save an estimated 0.15 s of the 0.2 to 0.35 s that are missing, and was not tried.
 
 A first write to a new SeaweedFS takes 15 to 19 s, because its master waits for volume servers. The workers' stall timeout of 30 s covers that.
 

@@ -106,6 +106,8 @@ void SortFileFormats::infer_parquet_records(const std::vector<record::InputSourc
         pb::KeyField& presence = *key.Add();
         presence.set_offset(column.presence().offset());
         presence.set_length(1);
+        if (const pb::SchemaField* named = record::find_byte_field(schema, presence.offset()))
+          presence.set_name(named->name());
       }
       field.set_blanks_first(record::convert_key_field(field).has_decimal_digits());
       *key.Add() = field;

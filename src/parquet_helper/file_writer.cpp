@@ -68,11 +68,11 @@ std::shared_ptr<parquet::WriterProperties> make_properties(const FileHeader& hea
 }
 
 // Writes the row groups, the page index and the footer. Not thread-safe.
-class FileWriter {
+class ParquetOutput {
  public:
-  FileWriter(std::vector<ColumnHeader> columns, const parquet::schema::NodePtr& schema,
-             std::shared_ptr<parquet::WriterProperties> properties, std::size_t thread_count,
-             std::shared_ptr<arrow::io::OutputStream> output)
+  ParquetOutput(std::vector<ColumnHeader> columns, const parquet::schema::NodePtr& schema,
+                std::shared_ptr<parquet::WriterProperties> properties, std::size_t thread_count,
+                std::shared_ptr<arrow::io::OutputStream> output)
       : columns_(std::move(columns)),
         properties_(std::move(properties)),
         thread_count_(thread_count),
@@ -159,10 +159,10 @@ void write_parquet_file(std::FILE* input, const std::shared_ptr<arrow::io::Outpu
     const std::string name = read_part(input, column.name_size);
     if (!template_file) nodes.push_back(make_column_node(name, column));
   }
-  FileWriter writer(std::move(columns),
-                    template_file ? template_file->schema()->schema_root()
-                                  : parquet::schema::GroupNode::Make("schema", parquet::Repetition::REQUIRED, nodes),
-                    make_properties(header, input), header.thread_count, output);
+  ParquetOutput writer(std::move(columns),
+                       template_file ? template_file->schema()->schema_root()
+                                     : parquet::schema::GroupNode::Make("schema", parquet::Repetition::REQUIRED, nodes),
+                       make_properties(header, input), header.thread_count, output);
   std::string batch;
   std::string next_batch;
   while (!is_at_end(input)) {
@@ -176,7 +176,7 @@ void write_parquet_file(std::FILE* input, const std::shared_ptr<arrow::io::Outpu
       if (encoding.valid()) encoding.get();
       batch.swap(next_batch);
       encoding = std::async(header.thread_count > 1 ? std::launch::async : std::launch::deferred,
-                            &FileWriter::add_batch, &writer, batch_header, PartReader(batch));
+                            &ParquetOutput::add_batch, &writer, batch_header, PartReader(batch));
     }
     encoding.get();
     writer.finish_row_group();

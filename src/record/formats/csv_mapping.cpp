@@ -61,7 +61,19 @@ class SchemaColumns {
       field.encoder.encode_value(value, is_ascii, destination);
     };
     try {
-      for (; index < fields_.size(); ++index) encode_field(record + fields_[index].offset);
+      // A write to the record could change any member, so the loop has its own copies.
+      const std::span<const RecordEncoder::Field> fields = fields_;
+      const std::string_view* const cells = row.cells.data();
+      for (std::size_t rank = 0; rank < fields.size(); ++rank) {
+        const RecordEncoder::Field& field = fields[rank];
+        index = rank;
+        if (field.presence_offset || (field.is_numeric && separator != ',')) {
+          encode_field(record + field.offset);
+        } else {
+          field.encoder.encode_value(cells[column_indexes[rank]], is_ascii, record + field.offset);
+        }
+      }
+      index = fields.size();
       for (; index < column_indexes.size(); ++index) {
         if (!row.cells[column_indexes[index]].empty())
           throw InvalidInputError("has a value, but no name in the header");

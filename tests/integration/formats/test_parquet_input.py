@@ -193,6 +193,8 @@ def test_derived_schema_keeps_binary_values_and_nullable_floats(tmp_path):
     for key, expected_ids in [("score", "34521"), ("score:desc", "31254"), ("data", "43521")]:
         assert "".join(row[0] for row in sort_to_rows(tmp_path, path, key=key)[1:]) == expected_ids
     assert [row[0] for row in sort_to_rows(tmp_path, path, "--where", "score = 0")[1:]] == ["5"]
+    totals = sort_to_rows(tmp_path, path, "--count", key="score")
+    assert totals[:3] == [["score_present", "score", "count"], ["", "", "1"], ["B", "-inf", "1"]]
     run_pipesort("sort-file", path, tmp_path / "b.parquet", "--key", "id", "--where", "id > 0")
     run_writer_program(
         """
