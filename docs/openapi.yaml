@@ -1211,6 +1211,7 @@ components:
         options: {$ref: "#/components/schemas/RecordFilter"}
         schema: {$ref: "#/components/schemas/Schema"}
         key: {type: array, items: {$ref: "#/components/schemas/KeyField"}}
+        input_record_count: {type: integer, minimum: 0}
     UnmatchedKeys:
       description: "The distinct lines of omitted_keys that match no record."
       type: object
@@ -1240,13 +1241,15 @@ components:
         overlay: {type: boolean, description: "Another view of bytes that other fields describe. It is not a default column."}
         presence: {$ref: "#/components/schemas/Presence"}
         encoding: {type: string, description: "Replaces that of the schema."}
+        hex: {type: boolean, description: "The text is a binary value of variable size, as hex digits."}
     Presence:
-      description: "The field is of one side of a join, and has a value only where the byte at offset is B or the side's letter."
+      description: "The field has a value only where the byte at offset is B, or the letter of its side of a join."
       type: object
       additionalProperties: false
       properties:
         offset: {type: integer, minimum: 0}
         is_right: {type: boolean}
+        is_own: {type: boolean, description: "The byte is not that of a join, but only says whether this field is null."}
     UniqueMode:
       description: "Which of the records with one key a sort keeps, in input order."
       type: string
