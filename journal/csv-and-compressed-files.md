@@ -54,5 +54,6 @@ sorts as a number. A row of only separators stays a record if the schema allows 
 Of 168 public copybooks, 136 were accepted, and the 11 that state their record size agree with it. The others have `OCCURS DEPENDING ON`, procedure code,
 usages that depend on the compiler, or irregular syntax.
 
-The conversion called a lambda for each cell, and reloaded its members after each write to the record. With the usual case in the loop itself, and the short
-copy always inlined, simultaneous runs gave 437, 354 and 365 MB/s against 360, 327 and 298.
+The conversion called a lambda for each cell, and reloaded its members after each write to the record. With the usual case in the loop itself,
+simultaneous runs gave 361, 372, 436 and 409 MB/s against 305, 336, 386 and 320. Forcing the short copy inline gained CSV 4% more, but cost the writing of
+Parquet 12%, and was taken back.

@@ -7,7 +7,7 @@
 namespace pipesort::record {
 
 // Like memcpy, but without a call for the few bytes of a usual field. Returns the end of the copy.
-[[gnu::always_inline]] inline char* copy_short(std::string_view bytes, char* output) {
+inline char* copy_short(std::string_view bytes, char* output) {
   const std::size_t size = bytes.size();
   // Two moves of `width` bytes cover any size up to twice that.
   const auto copy_ends = [&](std::size_t width) {
