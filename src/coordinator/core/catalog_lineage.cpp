@@ -18,7 +18,14 @@ constexpr const char* kOutdatedReason =
 }  // namespace
 
 CatalogLineage::CatalogLineage(TermState& term, const Membership& membership, const catalog::CatalogEntries& entries)
-    : term_(term), membership_(membership), record_(read_lineage_record(entries)) {}
+    : term_(term),
+      membership_(membership),
+      record_(read_lineage_record(entries)),
+      previous_etcd_processes_(record_.etcd_processes().begin(), record_.etcd_processes().end()) {
+  for (const auto& [name, worker] : membership.get_workers()) {
+    if (membership.is_awaited(name)) previous_live_workers_.insert(name);
+  }
+}
 
 void CatalogLineage::stage_revision_offset(catalog::RevisionOffset offset) {
   if (is_outdated()) return;
@@ -36,27 +43,30 @@ void CatalogLineage::stage_revision_offset(catalog::RevisionOffset offset) {
 void CatalogLineage::observe_etcd_processes(const catalog::EtcdProcesses& processes) {
   etcd_processes_ = processes.identities;
   const auto unchanged_count = static_cast<std::size_t>(std::ranges::count_if(
-      record_.etcd_processes(), [&](const std::string& identity) { return etcd_processes_.contains(identity); }));
+      previous_etcd_processes_, [&](const std::string& identity) { return etcd_processes_.contains(identity); }));
   has_etcd_kept_running_ |= 2 * unchanged_count > processes.member_count;
   stage_etcd_processes();
   term_.catalog.commit();
 }
 
-// The commit fails if etcd has lost an earlier one of this term.
-void CatalogLineage::stage_etcd_processes() {
-  if (!has_etcd_kept_running_ && !membership_.has_registration_quorum()) return;
-  if (std::ranges::includes(record_.etcd_processes(), etcd_processes_)) return;
-  record_.mutable_etcd_processes()->Assign(etcd_processes_.begin(), etcd_processes_.end());
-  term_.catalog.put(kLineageKey, record_);
+// A restore under a new prefix restarts no member of etcd. But the live workers then leave this catalog.
+bool CatalogLineage::continues_previous_term() const {
+  return has_etcd_kept_running_ && has_previous_live_worker_joined_ && !has_refused_former_worker_;
 }
 
-// A restore into the same etcd cluster restarts no member, so this and all later leaders need half of the workers.
-void CatalogLineage::discard_etcd_processes() {
-  has_etcd_kept_running_ = false;
-  if (membership_.has_registration_quorum() || record_.etcd_processes().empty()) return;
-  record_.clear_etcd_processes();
+// The commit fails if etcd has lost an earlier one of this term.
+void CatalogLineage::stage_etcd_processes() {
+  if (membership_.has_registration_quorum() || continues_previous_term()) {
+    if (std::ranges::includes(record_.etcd_processes(), etcd_processes_)) return;
+    record_.mutable_etcd_processes()->Assign(etcd_processes_.begin(), etcd_processes_.end());
+  } else {
+    // The next leader would not know of the refusal, and would find the other workers recorded as live.
+    const bool may_be_replaced =
+        has_refused_former_worker_ || (membership_.has_any_registration() && !has_previous_live_worker_joined_);
+    if (!may_be_replaced || record_.etcd_processes().empty()) return;
+    record_.clear_etcd_processes();
+  }
   term_.catalog.put(kLineageKey, record_);
-  term_.catalog.commit();
 }
 
 std::optional<std::string> CatalogLineage::find_refusal(const pb::Registration& registration) {
@@ -81,7 +91,9 @@ std::optional<std::string> CatalogLineage::find_refusal(const pb::Registration& 
         "new one, or run 'pipesort catalog adopt' to give this catalog the worker",
         name, term_.options.catalog_prefix);
   } else if (!is_outdated()) {
-    discard_etcd_processes();
+    has_refused_former_worker_ = true;
+    stage_etcd_processes();
+    term_.catalog.commit();
     reason = fmt::format(
         "worker {} has left the catalog at catalog_prefix={} for one that replaces it: correct the prefix, or back "
         "this catalog up, restore it under a new prefix, and run 'pipesort catalog adopt'",
@@ -125,6 +137,7 @@ bool CatalogLineage::has_left_catalog(const pb::Registration& registration) cons
 }
 
 void CatalogLineage::stage_join(const std::string& worker) {
+  has_previous_live_worker_joined_ |= previous_live_workers_.contains(worker);
   stage_etcd_processes();
   auto& names = *record_.mutable_unjoined_workers();
   const auto name = std::ranges::find(names, worker);
@@ -150,14 +163,13 @@ void CatalogLineage::require_current_catalog() const {
 
 void CatalogLineage::require_current_tokens() const {
   if (membership_.has_registration_quorum()) return;
-  if (!has_etcd_kept_running_) {
+  if (!continues_previous_term()) {
     throw UnavailableError(
-        "etcd may have been restored, so the new leader serves this request of a named client only after half of the "
+        "the new leader cannot rule out a restore, so it serves this request of a named client only after half of the "
         "worker_count={} have registered",
         membership_.get_workers().size());
   }
-  if (!membership_.has_any_registration() || membership_.is_awaiting_workers())
-    throw UnavailableError("the new leader is waiting for the workers");
+  if (membership_.is_awaiting_workers()) throw UnavailableError("the new leader is waiting for the workers");
 }
 
 void CatalogLineage::require_known_workers(const pb::JobRequest& request) const {

@@ -39,8 +39,8 @@ class CatalogLineage {
   // Throws UnavailableError if the catalog is outdated, or if this leader has only refused workers.
   void require_current_catalog() const;
   // Throws UnavailableError until the list of tokens is known to be current. That takes half of the catalog's workers,
-  // one of which knows any revocation that has reached most of them. If etcd has kept running, it takes one worker,
-  // after the others have had a failure timeout to reveal that they have left this catalog.
+  // one of which knows any revocation that has reached most of them. If etcd has kept running, it takes one worker
+  // that was live under the previous leader, after the others have had a failure timeout to reveal that they have left.
   void require_current_tokens() const;
   // Throws RefusedError for an import that could omit the files of a worker that the catalog does not know.
   void require_known_workers(const pb::JobRequest& request) const;
@@ -62,8 +62,9 @@ class CatalogLineage {
   bool is_outdated() const { return record_.min_outdated_revision() != 0; }
   void end_term_if_outdated(const std::string& worker, const pb::StoredLeader& leader);
   bool has_left_catalog(const pb::Registration& registration) const;
+  // Whether this leader follows a failover, as opposed to a restore.
+  bool continues_previous_term() const;
   void stage_etcd_processes();
-  void discard_etcd_processes();
   // Those of the workers that have tried to register within the failure timeout.
   std::vector<const Refusal*> list_refusals() const;
   void check_worker_count(std::uint32_t worker_count) const;
@@ -71,10 +72,16 @@ class CatalogLineage {
   TermState& term_;
   const Membership& membership_;
   pb::LineageRecord record_;
+  // Both as of the start of this term.
+  const std::vector<std::string> previous_etcd_processes_;
+  std::set<std::string> previous_live_workers_;
   // The latest identities that observe_etcd_processes() has received.
   std::set<std::string> etcd_processes_;
   // Most members of etcd have run since a leader knew the list of tokens to be current.
   bool has_etcd_kept_running_ = false;
+  bool has_previous_live_worker_joined_ = false;
+  // It has refused a worker that has left this catalog.
+  bool has_refused_former_worker_ = false;
   // By worker.
   std::map<std::string, Refusal> refusals_;
 };

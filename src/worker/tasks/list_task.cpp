@@ -13,8 +13,8 @@
 #include "util/concurrency/wait.h"
 #include "worker/heap_allowance.h"
 #include "worker/tasks/export_recognizer.h"
+#include "worker/tasks/glob_match.h"
 #include "worker/tasks/root_disks.h"
-#include "worker/tasks/root_paths.h"
 #include "worker/tasks/task_run.h"
 
 namespace pipesort::worker {

@@ -12,9 +12,9 @@
 #include "util/natural_order.h"
 #include "worker/heap_allowance.h"
 #include "worker/tasks/export_marker.h"
+#include "worker/tasks/glob_match.h"
 #include "worker/tasks/object_export_prefix.h"
 #include "worker/tasks/object_store.h"
-#include "worker/tasks/root_paths.h"
 
 namespace pipesort::worker {
 namespace {

@@ -26,16 +26,23 @@ def test_failover_without_most_workers_serves_only_valid_tokens(start_cluster, l
     former.run("ls", expected_exit_code=EXIT_REFUSED)
 
 
-def test_replaced_catalog_in_a_running_etcd_serves_no_token_once_it_has_refused_a_worker(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_recorded_as_live", [False, True])
+def test_worker_that_has_missed_a_restore_revives_no_token(start_cluster, tmp_path, is_recorded_as_live):
+    """etcd keeps running. If that worker died with the leader, only a refusal of the others reveals the restore."""
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
     cluster.put_bytes("data", RECORDS)
     token = NamedClient(cluster, "writer", "former").token
     run_catalog_command(cluster, "backup", tmp_path / "backup")
-    cluster.kill_workers_and_wait(0)
+    if is_recorded_as_live:
+        cluster.pause("coordinator", 0)
+        cluster.kill("worker", 0)
+    else:
+        cluster.kill_workers_and_wait(0)
     restart_under_prefix(cluster, "/restored/", tmp_path / "backup")
     cluster.run("generate", "later", "--records", 1000, "--replicas", 2)
-    restart_under_prefix(cluster, "/pipesort/")
-    wait_for_refusal(cluster, "has left the catalog", worker_count=2)
+    if is_recorded_as_live:
+        restart_under_prefix(cluster, "/pipesort/")
+        wait_for_refusal(cluster, "has left the catalog", worker_count=2)
     for index in (1, 2):
         cluster.kill("worker", index)
     # The next leader hears only the worker that has missed the restore.

@@ -57,11 +57,26 @@ TEST_F(CatalogLineageTest, NoLeaderServesTokensAfterARestartOfMostEtcdMembers) {
   }
 }
 
+TEST_F(CatalogLineageTest, WorkerThatWasDownUnderThePreviousLeaderSufficesForNoLaterOne) {
+  cluster_.stop_worker(0);
+  wait_for_failure_timeout();
+  lose_leader_and_most_workers();
+  cluster_.restart_worker(0);
+  for (int term_index = 0; term_index < 2; ++term_index) {
+    observe_etcd({"a1", "b1", "c1"});
+    wait_for_failure_timeout();
+    ASSERT_EQ(get_leader().list_nodes().nodes(0).state(), pb::NodeStatus::up);
+    EXPECT_FALSE(has_current_tokens()) << term_index;
+    replace_leader();
+  }
+}
+
 TEST_F(CatalogLineageTest, LeadersFollowARollingRestartOfEtcd) {
   observe_etcd({"a2", "b1", "c1"});
   observe_etcd({"a2"});
   lose_leader_and_most_workers();
   observe_etcd({"a2", "b2", "c1"});
+  wait_for_failure_timeout();
   replace_leader();
   observe_etcd({"a2", "b2", "c2"});
   wait_for_failure_timeout();

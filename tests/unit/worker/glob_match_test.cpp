@@ -1,4 +1,4 @@
-#include "worker/tasks/root_paths.h"
+#include "worker/tasks/glob_match.h"
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>
