@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "storage/input_selection.h"
 #include "util/natural_order.h"
 
 namespace pipesort::client {
@@ -82,6 +81,24 @@ UploadListing list_upload_inputs(const std::vector<std::string>& paths, const re
   InputLister lister(layout, decoding);
   for (const std::string& path : paths) lister.add_argument(path);
   return lister.take_listing();
+}
+
+std::optional<std::uint64_t> get_total_size(const std::vector<record::InputSource>& inputs) {
+  std::uint64_t total_size = 0;
+  for (const record::InputSource& input : inputs) {
+    if (!input.has_known_size()) return std::nullopt;
+    total_size += input.get_size();
+  }
+  return total_size;
+}
+
+void validate_counts(const UploadListing& listing, const std::vector<std::uint64_t>& record_counts,
+                     const storage::InputExpectation& expectation) {
+  storage::InputCounts counts;
+  for (std::size_t index = 0; index < record_counts.size(); ++index) {
+    counts.add_file(listing.inputs[index].file.path, record_counts[index]);
+  }
+  storage::validate_input_counts("the input has", counts, expectation, listing.skipped);
 }
 
 }  // namespace pipesort::client
