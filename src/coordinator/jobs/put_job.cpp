@@ -20,6 +20,7 @@
 #include "storage/copied_files.h"
 #include "storage/files/manifest_layout.h"
 #include "storage/input_selection.h"
+#include "storage/write_streams.h"
 #include "util/json.h"
 #include "util/numeric.h"
 
@@ -388,6 +389,14 @@ class PutJob final : public Job {
     return space;
   }
 
+  std::size_t count_node_streams(const PlacementNode& node) const {
+    const pb::NodeHardware& hardware = context_.get_workers().at(node.name).hardware;
+    std::size_t count = 0;
+    for (const std::uint32_t disk_index : node.disk_indexes)
+      count += storage::count_write_streams(hardware, disk_index, node.disk_indexes.size());
+    return count;
+  }
+
   std::uint64_t choose_record_count(const ReplicaPlacement& placement) const {
     const std::uint64_t node_count = placement.get_nodes().size();
     std::size_t disk_count = 0;
@@ -395,8 +404,12 @@ class PutJob final : public Job {
     std::uint64_t file_bytes = choose_stream_file_bytes(allocated_bytes_, disk_count);
     if (request_.expected_bytes() > 0) {
       const std::uint64_t node_bytes = divide_rounding_up(request_.expected_bytes(), node_count);
-      file_bytes = divide_rounding_up(
-          node_bytes, placement.choose_file_count(0, node_bytes, header_.replica_count(), request_.parity()));
+      const std::size_t file_count =
+          placement.choose_file_count(0, node_bytes, header_.replica_count(), request_.parity());
+      // A multiple keeps the balance among disks and peers.
+      const std::size_t stream_count =
+          std::min(count_node_streams(placement.get_nodes().front()), node_bytes / storage::kMinStreamFileBytes);
+      file_bytes = divide_rounding_up(node_bytes, std::max(file_count, round_down(stream_count, file_count)));
     }
     return divide_rounding_up(file_bytes, request_.record_size());
   }

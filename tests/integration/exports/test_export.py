@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from harness.compression import list_compressed_files
 from harness.exports import list_export_directories, list_exported_files, read_export
 from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
@@ -36,6 +37,9 @@ def test_fast_disk_gets_a_file_for_each_stream(start_cluster):
     is_fast = disk["write_bytes_per_second"] >= 800e6 and not disk["is_hard_disk"]
     assert len(list_exported_files(list_export_directories(cluster))) == (2 if is_fast else 1)
     assert_same_records(read_export(list_export_directories(cluster)), cluster.get_bytes("output"))
+    cluster.run("put", "copy", *list_exported_files(list_export_directories(cluster)), "--replicas", 1, "--compress")
+    assert len(list_compressed_files(cluster, "copy")) == (2 if is_fast else 1)
+    assert_same_records(cluster.get_bytes("copy"), cluster.get_bytes("output"))
 
 
 def test_existing_files_are_never_overwritten(cluster):
