@@ -232,6 +232,9 @@ class ParityAccumulator::Encoder {
         events.received_units.pop_front();
       }
       if (events.lost_workers) return std::move(*events.lost_workers);
+      // The notices come first, because the waiting units may depend on them.
+      events.offered_units.remove_if(
+          [this](Unit& unit) { return unit.request.has_sender_ended() && admit_or_refuse(unit); });
       waiting_units_.splice(waiting_units_.end(), events.offered_units);
       waiting_units_.remove_if([this](Unit& unit) { return admit_or_refuse(unit); });
       write_closed_rows();
@@ -246,10 +249,15 @@ class ParityAccumulator::Encoder {
       unit.call->fail(std::current_exception());
       return true;
     }
+    const std::size_t layout_index = unit.request.layout_index();
+    if (unit.request.has_sender_ended()) {
+      window_.end_column(layout_index, unit.column_index, Clock::now());
+      unit.call->reply(pb::PositionWindow());
+      return true;
+    }
     if (!spare_buffer_) spare_buffer_ = receive_pool_->try_acquire();
     if (spare_parity_.empty()) spare_parity_ = row_pool_->try_acquire_many(kMaxParityCount, 0);
     if (!spare_buffer_) return false;
-    const std::size_t layout_index = unit.request.layout_index();
     const auto row_id = window_.assign_unit(layout_index, unit.column_index, !spare_parity_.empty(), Clock::now());
     if (!row_id) return false;
     unit.row_id = *row_id;

@@ -31,6 +31,10 @@ std::optional<RowWindow::RowId> RowWindow::assign_unit(std::size_t layout_index,
   return row_id;
 }
 
+void RowWindow::end_column(std::size_t layout_index, std::size_t column_index, Clock::time_point now) {
+  unit_times_.at(layout_index).at(column_index) = now - std::chrono::ceil<Clock::duration>(max_wait_);
+}
+
 bool RowWindow::is_worth_waiting_for(const Row& row, Clock::time_point now) const {
   for (std::size_t index = 0; index < row.has_unit.size(); ++index) {
     const Clock::time_point unit_time =

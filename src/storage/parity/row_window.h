@@ -31,6 +31,9 @@ class RowWindow {
   std::optional<RowId> assign_unit(std::size_t layout_index, std::size_t column_index, bool can_open_row,
                                    Clock::time_point now);
 
+  // No row waits for this column until it offers another unit.
+  void end_column(std::size_t layout_index, std::size_t column_index, Clock::time_point now);
+
   // Returns the rows that have closed since the previous call.
   std::vector<RowId> take_closed_rows() { return std::exchange(closed_row_ids_, {}); }
 

@@ -154,4 +154,22 @@ void ParitySender::wait_until_sent(const std::stop_token& stop) {
   wait_until(sent_, lock, stop, [&]() REQUIRES(mutex_) { return pending_unit_count_ == 0; });
 }
 
+void announce_end_of_units(const StorageContext& context, const pb::ParityPlan& plan) {
+  const auto self =
+      std::ranges::find_if(plan.members(), [&](const auto& member) { return context.is_local(member.worker()); });
+  if (self == plan.members().end() || plan.layout_count() != 1) return;
+  pb::AddUnitRequest request;
+  request.set_encoding_id(plan.encoding_id());
+  request.set_domain_index(self->domain_index());
+  request.set_has_sender_ended(true);
+  const auto member_index = static_cast<std::uint32_t>(self - plan.members().begin());
+  for (const std::uint32_t index : ParityTopology(plan, /*layout_index=*/0).list_accumulators(member_index)) {
+    context.parity_peers->start_call({.address = plan.members(static_cast<int>(index)).address(),
+                                      .method_id = kAddUnitMethodId,
+                                      .body = request.SerializeAsString()},
+                                     context.failure_timeout, {},
+                                     [](const std::exception_ptr&, const net::RpcResponse&) {});
+  }
+}
+
 }  // namespace pipesort::storage

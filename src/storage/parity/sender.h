@@ -94,4 +94,8 @@ class ParitySender {
   std::size_t pending_unit_count_ GUARDED_BY(mutex_) = 0;
 };
 
+// Tells this worker's accumulators in `plan` not to wait for more of its units. Does not block, and ignores failures,
+// which cost only that wait. Does nothing if `plan` has several layouts, whose jobs are long compared with it.
+void announce_end_of_units(const StorageContext& context, const pb::ParityPlan& plan);
+
 }  // namespace pipesort::storage

@@ -177,6 +177,7 @@ class RoundTask final : public Task {
       if (!round_.spec.pending_parity_files().empty())
         threads.spawn("pending-parity", std::bind_front(&PendingParitySender::run, &pending_parity_sender_));
       threads.run_and_join(std::bind_front(&RangeBuilder::build, &*pipeline_->builder));
+      storage::announce_end_of_units(round_.context.storage, round_.spec.parity());
     } else {
       round_.has_run_store = true;
       pipeline_->piece_receiver->receive(stop);

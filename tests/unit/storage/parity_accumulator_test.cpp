@@ -172,6 +172,14 @@ TEST_F(ParityAccumulatorTest, ParityMatchesUnequalPartitionsInTheSmallestWindow)
   expect_all_units_protected();
 }
 
+TEST_F(ParityAccumulatorTest, EndNoticesCostNoProtectionEvenIfUnitsFollow) {
+  start_members(/*record_size=*/128, /*unit_record_count=*/256, kMinAccumulatorRowCount, /*layout_count=*/1);
+  for (const Member& member : members) announce_end_of_units(member.node->context, plan);
+  write_concurrently({12'000, 11'111, 3'000, 1, 0});
+  finish_accumulators();
+  expect_all_units_protected();
+}
+
 TEST_F(ParityAccumulatorTest, SegmentsWithTheirOwnLayoutsProtectPartitionsOfAnyLength) {
   start_members(/*record_size=*/128, /*unit_record_count=*/64, /*row_count=*/64, /*layout_count=*/3);
   write_concurrently({4000, 3840, 2000, 100, 9000});

@@ -197,6 +197,18 @@ TEST_F(RowWindowTest, SilentColumnsDelayOnlyOnce) {
   for (RowWindow::RowId row_id = 2; row_id < 10; ++row_id) EXPECT_EQ(assign(0, 1000), row_id);
 }
 
+TEST_F(RowWindowTest, RowWaitsForAnEndedColumnOnlyAfterItsNextUnit) {
+  assign(0, 0);
+  assign(0, 0);
+  window.end_column(0, 1, Clock::time_point());
+  EXPECT_EQ(assign(0, 1), std::nullopt);
+  window.end_column(0, 2, Clock::time_point());
+  EXPECT_EQ(assign(0, 1), 2);
+  EXPECT_EQ(assign(1, 2), 1);
+  EXPECT_EQ(assign(0, 3), 3);
+  EXPECT_EQ(assign(0, 4), std::nullopt);
+}
+
 TEST_F(RowWindowTest, OverdueRowClosesEvenWithoutMemoryForANewOne) {
   assign(0, 0);
   assign(0, 0);
