@@ -28,7 +28,7 @@
 
 - **An absent binary number was the key zero.** A key field with its own presence byte would have changed the key index, lookups, the
   concatenated keys and the join. A sentinel such as the smallest integer only moves the collision. So the sort passes such keys through
-  its filter, which refuses an absent one unless `matched` is in the key, as it refuses a blank packed number. A check of the schema alone would
+  its filter, which refuses an absent one unless `matched` precedes it in the key, as it refuses a blank packed number. A check of the schema alone would
   also have refused inputs whose absent records an earlier `--where` has dropped.
 - **Binary columns with nulls or several sizes lost trailing blanks and zero bytes** as `text`. They are now hex digits, which keep
   their order, and work in conditions, lookups and CSV without a new type. The price is twice the bytes.

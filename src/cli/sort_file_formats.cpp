@@ -33,7 +33,7 @@ void SortFileFormats::declare(Command command, sort::FileSortOptions& options) {
   add_decompress_option(command, options.conversion.decoding.compression);
 }
 
-void SortFileFormats::prepare_inputs(pb::Schema& schema, record::KeyFieldMessages& key, bool has_filter,
+void SortFileFormats::prepare_inputs(pb::Schema& schema, record::KeyFieldMessages& key, const pb::RecordFilter& filter,
                                      const std::stop_token& stop) {
   record::DecodeOptions& decoding = options_.conversion.decoding;
   const bool infers_format = has_csv_without_schema(schema, key);
@@ -57,11 +57,11 @@ void SortFileFormats::prepare_inputs(pb::Schema& schema, record::KeyFieldMessage
   const auto shared_decoding = std::make_shared<const record::DecodeOptions>(decoding);
   for (record::InputSource& input : inputs) input.decoding = shared_decoding;
   if (infers_format) {
-    if (has_filter || !has_named_fields(key))
+    if (record::RecordFilter::is_needed(filter) || !has_named_fields(key))
       throw InvalidInputError("CSV without --schema needs the name of a column in each --key, and allows no filter");
     infer_csv_rows(inputs, schema, key, stop);
   } else if (has_parquet && schema.fields().empty()) {
-    infer_parquet_records(inputs, schema, key, has_filter, stop);
+    infer_parquet_records(inputs, schema, key, filter, stop);
   }
   set_thread_count();
   options_.conversion.memory_bytes += get_source_memory(decoding.thread_count);
@@ -83,14 +83,15 @@ void SortFileFormats::infer_csv_rows(std::vector<record::InputSource> inputs, pb
 }
 
 void SortFileFormats::infer_parquet_records(const std::vector<record::InputSource>& inputs, pb::Schema& schema,
-                                            record::KeyFieldMessages& key, bool has_filter,
+                                            record::KeyFieldMessages& key, const pb::RecordFilter& filter,
                                             const std::stop_token& stop) {
   record::DecodeOptions& decoding = options_.conversion.decoding;
   if (inputs.size() < options_.input_paths.size() || !std::ranges::all_of(inputs, is_parquet_input))
     throw InvalidInputError("only some of the inputs are Parquet; such files need --schema");
   if (!has_named_fields(key))
     throw InvalidInputError("Parquet without --schema needs the name of a column in each --key");
-  if (!has_filter && record::choose_file_encoding(options_.output_path.string(), decoding.format).format == pb::parquet)
+  if (!record::RecordFilter::is_needed(filter) &&
+      record::choose_file_encoding(options_.output_path.string(), decoding.format).format == pb::parquet)
     parquet_rows_ = record::infer_parquet_row_format(inputs, key, stop);
   if (parquet_rows_) {
     key = parquet_rows_->key;
@@ -102,7 +103,8 @@ void SortFileFormats::infer_parquet_records(const std::vector<record::InputSourc
     // Nulls sort first, as they do in whole rows.
     for (pb::KeyField& field : record::resolve_key_names(schema, std::exchange(key, {}))) {
       const pb::SchemaField& column = *record::find_named_field(schema, field);
-      if (column.has_presence()) {
+      // The lines of --omit-keys-from have a value for each field of the user's key, and none for a further one.
+      if (column.has_presence() && !filter.has_omitted_keys()) {
         pb::KeyField& presence = *key.Add();
         presence.set_offset(column.presence().offset());
         presence.set_length(1);

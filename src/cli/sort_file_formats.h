@@ -20,7 +20,8 @@ class SortFileFormats {
   // Sets the decoding of the options. For CSV or Parquet without a schema, it reads the inputs once, and sets the
   // record size of `schema`, and either its fields or the positions of `key`. Throws InvalidInputError, RefusedError,
   // IoError and CancelledError.
-  void prepare_inputs(pb::Schema& schema, record::KeyFieldMessages& key, bool has_filter, const std::stop_token& stop);
+  void prepare_inputs(pb::Schema& schema, record::KeyFieldMessages& key, const pb::RecordFilter& filter,
+                      const std::stop_token& stop);
 
   // Sets the sink of the options, after their filter. `schema` is that of the input.
   void prepare_output(const pb::Schema& schema);
@@ -31,7 +32,8 @@ class SortFileFormats {
                       const std::stop_token& stop);
   // Keeps whole rows if the output is Parquet too, and otherwise derives a schema.
   void infer_parquet_records(const std::vector<record::InputSource>& inputs, pb::Schema& schema,
-                             record::KeyFieldMessages& key, bool has_filter, const std::stop_token& stop);
+                             record::KeyFieldMessages& key, const pb::RecordFilter& filter,
+                             const std::stop_token& stop);
   bool has_csv_without_schema(const pb::Schema& schema, const record::KeyFieldMessages& key) const;
   // Returns the threads of a stage that takes `thread_bytes` for each.
   std::size_t choose_thread_count(std::size_t thread_bytes) const;

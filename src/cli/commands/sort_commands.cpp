@@ -154,7 +154,7 @@ void run_sort_file(Context& context, const SortFileArguments& arguments) {
     schema.set_record_size(arguments.record_size > 0 ? arguments.record_size : record::kDefaultRecordSize);
   record::KeyFieldMessages key = arguments.key;
   SortFileFormats formats(options);
-  formats.prepare_inputs(schema, key, record::RecordFilter::is_needed(arguments.filter), context.get_stop_token());
+  formats.prepare_inputs(schema, key, arguments.filter, context.get_stop_token());
   options.record_size = schema.record_size();
   key = record::resolve_key_names(schema, key);
   if (key.empty()) key.Add()->set_length(options.key.front().length);

@@ -126,6 +126,12 @@ class ObjectExportJob final : public ExportJobBase {
 
   void check_prefix(const pb::ObjectExportResult& found) {
     const pb::ExportMarker& marker = found.marker();
+    // A job may have ended between _SUCCESS and its commit. The step inspect has just cleaned up that generation, and a
+    // later cleanup by another worker would delete its objects while a replacement has removed the marker.
+    const auto published = registry_.get_generations().find(marker.store().generation_id());
+    if (published != registry_.get_generations().end() && published->second.has_objects() &&
+        published->second.paths(0) == task_.directory())
+      registry_.stage_publication(published->second);
     const bool is_own = found.has_marker() && marker.requested_job_id() == context_.get_requested_job_id() &&
                         marker.store().client() == record_.status().owner();
     if (try_keep_export(found, is_own)) return;

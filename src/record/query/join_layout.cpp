@@ -72,19 +72,6 @@ void require_presence_outside_key(const pb::DatasetHeader& header, const pb::Sch
                           header.name(), matched.offset(), field.name());
 }
 
-// A sort has refused the absent values of the fields that are ambiguous in its whole key, but not those of the others.
-void require_presence_in_key_prefix(const pb::DatasetHeader& header, int field_count) {
-  const std::vector<pb::SchemaField> checked_fields = list_ambiguous_key_fields(header.schema(), header.key());
-  const KeyFieldMessages prefix(header.key().begin(), header.key().begin() + field_count);
-  for (const pb::SchemaField& field : list_ambiguous_key_fields(header.schema(), prefix)) {
-    if (std::ranges::count(checked_fields, field.name(), &pb::SchemaField::name) > 0) continue;
-    throw InvalidInputError(
-        "the key field {0} of dataset {1} can be absent, which would match 0; sort it with --where \"{0} IS VALID\", "
-        "and without matched_offset={2} in the key",
-        field.name(), header.name(), field.presence().offset());
-  }
-}
-
 // Gives `key_field` a field if it has none. That is a column unless other columns show its bytes in every record.
 void add_key_column(const KeyField& key_field, const std::string& name, bool is_side_missing,
                     std::vector<pb::SchemaField>& fields) {
@@ -188,7 +175,6 @@ void JoinLayout::resolve_key(const Headers& headers, std::size_t key_prefix) {
     throw InvalidInputError("the keys are not alike: {}; --key-prefix {} joins by the fields that both have", keys,
                             count);
   }
-  for (const pb::DatasetHeader* header : headers) require_presence_in_key_prefix(*header, count);
   concatenated_fields_ = concatenate_key_fields(sides_[kLeft].key);
 }
 

@@ -162,6 +162,10 @@ void RecordFilter::filter_batch(Bytes records, std::uint64_t first_ordinal, Filt
   const std::span<bool> is_kept = std::span(flags).first(record_count);
   std::ranges::fill(is_kept, true);
   if (condition_) condition_->evaluate(records, first_ordinal, is_kept);
+  // The omitted key 0 would also drop the absent values.
+  for (std::size_t index = 0; omitted_keys_ && !required_key_fields_.empty() && index < record_count; ++index) {
+    if (is_kept[index]) require_present_key(&records[index * input_record_size_], first_ordinal + index);
+  }
   const std::size_t watched_count = omitted_keys_ ? omitted_keys_->drop_records(records.data(), is_kept) : 0;
   list_ordinals(is_kept, /*expected=*/true, first_ordinal, output.ordinals);
   const bool keeps_all_fields = parts_.size() == 1 && parts_.front().length == input_record_size_;
@@ -189,9 +193,13 @@ void RecordFilter::validate_kept_keys(Bytes records, std::uint64_t first_ordinal
   for (const std::uint64_t ordinal : batch.ordinals) {
     const Bytes record = records.subspan((ordinal - first_ordinal) * input_record_size_, input_record_size_);
     validate_keys(checked_key_fields_, record, input_record_size_, ordinal);
-    for (const auto& [field, description] : required_key_fields_) {
-      if (!is_present(field, record.data())) throw InvalidKeyError(ordinal, description);
-    }
+    require_present_key(record.data(), ordinal);
+  }
+}
+
+void RecordFilter::require_present_key(const std::byte* record, std::uint64_t ordinal) const {
+  for (const auto& [field, description] : required_key_fields_) {
+    if (!is_present(field, record)) throw InvalidKeyError(ordinal, description);
   }
 }
 

@@ -98,6 +98,8 @@ class RecordFilter {
   };
 
   void add_output_fields(const pb::Schema& schema, const google::protobuf::RepeatedPtrField<std::string>& names);
+  // Throws InvalidKeyError if `record` has no value in one of required_key_fields_.
+  void require_present_key(const std::byte* record, std::uint64_t ordinal) const;
   // Returns where the output has these bytes of the input, if it has them in one piece.
   std::optional<std::size_t> find_output_offset(Part bytes) const;
   void copy_parts(Bytes records, std::uint64_t first_ordinal, std::span<const std::uint64_t> ordinals,

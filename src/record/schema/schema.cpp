@@ -118,7 +118,7 @@ void require_separate_presence_bytes(const pb::Schema& schema) {
   for (const pb::SchemaField& field : schema.fields()) {
     const auto offset = offsets.lower_bound(field.offset());
     if (field.overlay() || offset == offsets.end() || *offset >= field.offset() + field.length()) continue;
-    if (field.length() > 1 || field.type() != pb::SchemaField::text)
+    if (field.length() > 1 || is_numeric(field))
       throw InvalidInputError("present_offset={} lies in field {}; expected a byte of its own", *offset, field.name());
   }
 }
@@ -328,9 +328,8 @@ std::vector<pb::SchemaField> list_ambiguous_key_fields(const pb::Schema& schema,
     const auto has_presence_byte = [&](const pb::KeyField& key_field) {
       return field.presence().offset() - key_field.offset() < key_field.length();
     };
-    if (std::ranges::any_of(key, std::bind_front(has_same_position, std::cref(field))) &&
-        std::ranges::none_of(key, has_presence_byte))
-      fields.push_back(field);
+    const auto position = std::ranges::find_if(key, std::bind_front(has_same_position, std::cref(field)));
+    if (position != key.end() && std::none_of(key.begin(), position, has_presence_byte)) fields.push_back(field);
   }
   return fields;
 }

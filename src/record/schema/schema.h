@@ -80,8 +80,8 @@ KeyFieldMessages resolve_key_names(const pb::Schema& schema, KeyFieldMessages ke
 // Returns the field of `schema` that the resolved `key_field` names, or null if it has none with these bytes and type.
 const pb::SchemaField* find_named_field(const pb::Schema& schema, const pb::KeyField& key_field);
 
-// Returns the binary numbers in the resolved `key` that can be absent, and whose presence byte it lacks. As keys, their
-// absent values would equal zero.
+// Returns the binary numbers in the resolved `key` that can be absent, and whose presence byte does not precede them.
+// Their absent values would equal zero in the key, or in the prefix of it that a lookup or a join compares.
 std::vector<pb::SchemaField> list_ambiguous_key_fields(const pb::Schema& schema, const KeyFieldMessages& key);
 
 struct SortField {

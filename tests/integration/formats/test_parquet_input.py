@@ -184,6 +184,26 @@ def test_schema_is_derived_from_the_columns(tmp_path):
     assert [row[0] for row in sort_to_rows(tmp_path, path, key="price")] == ["id", "3", "2", "1"]
 
 
+def test_omitted_keys_of_a_nullable_float_are_its_values(tmp_path):
+    query = "FROM (VALUES (1, 0::DOUBLE), (2, NULL), (3, 2::DOUBLE)) AS rows(id, score)"
+    path = write_duckdb_file(tmp_path / "a.parquet", query)
+    (tmp_path / "keys").write_text("0\n")
+    options = ["--omit-keys-from", tmp_path / "keys"]
+    assert sort_to_rows(tmp_path, path, *options, "--where", "score IS VALID", key="score")[1:] == [["3", "2"]]
+    arguments = ["sort-file", path, tmp_path / "b.csv", "--key", "score", *options]
+    assert "has no value in the key field" in run_pipesort(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
+
+
+def test_unnamed_presence_byte_can_be_a_key_of_totals(tmp_path):
+    path = write_duckdb_file(tmp_path / "a.parquet", "FROM (VALUES (0), (NULL), (0)) AS rows(score)")
+    schema = tmp_path / "schema.toml"
+    field = 'name = "score"\noffset = 0\nlength = 4\ntype = "int-be"\npresent_offset = 4\n'
+    schema.write_text(f"record_size = 5\n[[fields]]\n{field}")
+    arguments = ["--schema", schema, "--key", "4:1", "--key", "score", "--count"]
+    run_pipesort("sort-file", path, tmp_path / "b.csv", *arguments)
+    assert [row[1:] for row in parse_csv((tmp_path / "b.csv").read_bytes())[1:]] == [["", "1"], ["0", "2"]]
+
+
 def test_derived_schema_keeps_binary_values_and_nullable_floats(tmp_path):
     query = r"""FROM (VALUES (1, '\xFF\x00'::BLOB, 'nan'::DOUBLE), (2, 'a '::BLOB, 1e300), (3, NULL, NULL),
         (4, ''::BLOB, '-inf'::DOUBLE), (5, 'a'::BLOB, 0)) AS rows(id, data, score)"""

@@ -90,7 +90,14 @@ def test_absent_binary_number_is_never_the_key_zero(cluster, tmp_path):
     put_sorted(cluster, "left", [b"a\0", b"b\0", b"c\0"], "id", schema=schema)
     put_sorted(cluster, "right", [b"a\0", b"c\xff"], "id", schema=schema)
     cluster.run("join", "left", "right", "pair", "--type", "left")
-    for options in [["--key", "right_value"], ["--key", "3:1:int-be"], ["--key", "right_value", "--count"]]:
+    (tmp_path / "keys").write_text("0\n")
+    for options in [
+        ["--key", "right_value"],
+        ["--key", "3:1:int-be"],
+        ["--key", "right_value", "--count"],
+        ["--key", "right_value", "--key", "matched"],
+        ["--key", "right_value", "--omit-keys-from", tmp_path / "keys"],
+    ]:
         error = cluster.run("sort", "pair", "refused", *options, expected_exit_code=EXIT_INVALID_INPUT).stderr
         assert "has no value in the key field right_value, and would sort as 0; put --key matched before it" in error
     cluster.run("sort", "pair", "totals", "--key", "matched", "--key", "right_value", "--count")
@@ -101,9 +108,6 @@ def test_absent_binary_number_is_never_the_key_zero(cluster, tmp_path):
     assert get_lines(cluster, "again")[1:] == ["c,0,-1,B", "a,0,0,B"]
     cluster.run("sort", "left", "by-value", "--key", "value")
     assert cluster.run_json("join", "again", "by-value", "output")["record_count"] == 3
-    cluster.run("sort", "pair", "all", "--key", "right_value", "--key", "matched")
-    arguments = ["join", "all", "by-value", "refused", "--key-prefix", 1]
-    assert "can be absent, which would match 0" in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
 
 
 def test_right_key_cannot_mark_absent_left_fields_as_present(cluster, tmp_path):

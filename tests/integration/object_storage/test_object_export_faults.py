@@ -247,6 +247,35 @@ def test_cleanup_of_a_returning_worker_keeps_the_old_export_during_a_later_repla
     assert_complete_export(bucket)
 
 
+def test_cleanup_of_a_returning_worker_keeps_a_published_generation_during_its_replacement(cluster, store, bucket):
+    cluster.kill_workers_and_wait(2)
+    # The first export has written _SUCCESS when it is cancelled.
+    gate = RequestGate(store, select_requests("complete", "_SUCCESS"), holds_response=True)
+    export = cluster.spawn(*EXPORT)
+    gate.wait_for_request()
+    cluster.run("cancel", "job")
+    export.wait(EXIT_CANCELLED)
+    gate.open()
+    # Each worker cleans up in the order of the attempts, so this later one shows when it has finished with the first.
+    store.intercept = lambda request: (
+        make_error(403, "Denied") if request.operation == "upload_part" else store.carry_out(request)
+    )
+    cluster.run("export", "data", f"{ROOT}/other", expected_exit_code=EXIT_FAILED)
+    wait_until(lambda: store.history.count(("abort", "other/_SUCCESS")) >= 2, "workers 0 and 1 clean up")
+    old_keys = set(store.objects)
+    gate = RequestGate(store, select_requests("complete"))
+    export = cluster.spawn(*EXPORT, "--replace")
+    gate.wait_for_request()
+    start_workers(cluster, 2)
+    wait_until(lambda: store.history.count(("abort", "other/_SUCCESS")) >= 3, "worker 2 cleans up")
+    cluster.run("cancel", "job")
+    export.wait(EXIT_CANCELLED)
+    wait_until(lambda: "night/_SUCCESS" in store.objects, "the old _SUCCESS is restored")
+    gate.open()
+    assert set(store.objects) == old_keys
+    assert_complete_export(bucket)
+
+
 def test_replacement_deletes_the_old_objects_last_and_never_beside_a_marker(cluster, store, bucket):
     cluster.run("export", "data", f"{ROOT}/night")
     store.history.clear()
