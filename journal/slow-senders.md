@@ -35,7 +35,9 @@ The gains are calculated from the table above. The simulation tests the logic.
 | The price of a takeover uses the planned rate, if some member has reached it | About 40 s in a later night of 40 TB. Two senders worked alone for 50 s, because the others' mean rate had decayed to 1.2 MB/s while they were idle |
 
 The delay applies to the mark and not only to the removal, because the next round avoids a marked worker, which loses its buckets.
-Links keep the old rule: a probe confirms them, and they rarely recover.
+Links keep the old rule: a probe confirms them, and they rarely recover. That left a gap. In the compressed night, the blame for a starved machine moved
+from its processor to its link, which inherited the evidence and failed its probe. The round ended at 95% of its scan, on full uplinks, which cost about 45 s.
+A worker whose processor has been blamed now needs the delay for its link too.
 
 The price of the incomplete slices is calculated for slices of consecutive records: 1.5% of a scan, and 4% during a rebuild.
 

@@ -67,6 +67,23 @@ TEST_F(SlowSenderTest, StarvedProcessorIsMarkedOnlyOnceTheOthersAreIdle) {
   EXPECT_EQ(expect_success().nodes(1).output_record_count(), 0);
 }
 
+TEST_F(SlowSenderTest, LinkOfAStarvedWorkerIsMarkedOnlyOnceTheOthersAreIdle) {
+  set_busy_fractions(0.95);
+  set_scans_paused(true);
+  cluster_.get_worker(1).load.slow_part = pb::Slowness::cpu;
+  submit_sort();
+  wait_for_event("straggler_detected");
+  cluster_.run_for(15);
+  cluster_.get_worker(1).load.slow_part = pb::Slowness::link;
+  cluster_.run_for(15);
+  EXPECT_EQ(cluster_.counters["worker_slow"] + cluster_.counters["round_truncated"], 0);
+
+  set_busy_fractions(0.5);
+  wait_for_event("member_slow");
+  set_scans_paused(false);
+  EXPECT_EQ(expect_success().nodes(1).output_record_count(), 0);
+}
+
 TEST_F(SlowSenderTest, AvoidedWorkerThatHasRecoveredSendsAllOfItsInput) {
   set_scans_paused(true);
   cluster_.get_worker(1).load.slow_part = pb::Slowness::cpu;

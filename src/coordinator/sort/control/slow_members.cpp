@@ -72,7 +72,7 @@ std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remo
   for (auto& [index, suspect] : suspects_) {
     // While the last removal is delayed, a member need not report again in the very check that ends the delay.
     suspect.is_proven = suspect.is_blamed && suspect.slow_seconds >= min_slow_seconds &&
-                        (suspect.slowness.part() != pb::Slowness::cpu || suspect.delay_seconds >= min_delay_seconds) &&
+                        (!suspect.is_starved || suspect.delay_seconds >= min_delay_seconds) &&
                         (suspect.is_slow_now || (suspect.is_proven && delay_start_seconds_)) &&
                         check_uplink_excluded(context_.get_workers().at(members_.get_name(index)), suspect);
     has_pending_suspect |= suspect.is_blamed && !suspect.is_proven;
@@ -168,7 +168,8 @@ void SlowMemberDetector::update_suspects(double elapsed_seconds) {
         suspect.slowness.set_bytes_per_second(own_part->second.bytes_per_second());
       }
       suspect.slow_seconds += elapsed_seconds * get_evidence_weight(suspect.slowness);
-      if (suspect.slowness.part() == pb::Slowness::cpu)
+      suspect.is_starved |= suspect.slowness.part() == pb::Slowness::cpu;
+      if (suspect.is_starved)
         suspect.delay_seconds += elapsed_seconds * measure_delay_fraction(indexes[position], indexes, workers);
     } else if (uplink != parts.uplinks.end()) {
       // This never adds up to enough evidence against the member itself.

@@ -44,7 +44,9 @@ class SlowMemberDetector {
     double report_seconds = 0;
     // Grows with the time in which the part is slow, and shrinks with the time in which it is not.
     double slow_seconds = 0;
-    // The time that the members which depend on its processor have spent idle while that was blamed.
+    // Its processor has been blamed. That also delays its transfers, so later blame on the link has the same cause.
+    bool is_starved = false;
+    // The time that the members which depend on a starved member have spent idle while it was blamed.
     double delay_seconds = 0;
     std::unique_ptr<LinkProbe> probe;
   };
@@ -58,7 +60,7 @@ class SlowMemberDetector {
   // those of the active members.
   double measure_delay_fraction(std::uint32_t index, std::span<const std::uint32_t> indexes,
                                 std::span<const WorkerInfo* const> workers) const;
-  // Returns the Suspect::delay_seconds from which on a slow processor counts as proven.
+  // Returns the Suspect::delay_seconds from which on a starved member counts as proven.
   double get_min_delay_seconds() const;
   // Returns the part of the input that this round has scanned.
   double get_round_scanned_fraction() const;
