@@ -47,7 +47,7 @@ void visit_values(const record::parquet_protocol::ColumnHeader& column, const Va
 }
 
 // Returns the first 8 bytes of `value`, padded with zeros, as a little-endian number. It reads 8 bytes in any case, so
-// each buffer of values needs this much room behind it.
+// each buffer of values needs this much space behind it.
 inline constexpr std::size_t kValueOverreadBytes = sizeof(std::uint64_t);
 inline std::uint64_t load_prefix(std::string_view value) {
   std::uint64_t word = 0;

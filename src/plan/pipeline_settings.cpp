@@ -43,7 +43,7 @@ constexpr std::size_t kServiceReserveBytes = 4 * kMiB;
 constexpr std::size_t kRequestGranularity = 64 * kKiB;
 constexpr std::size_t kChunksPerRequest = 4;
 // A shorter seek is only a latency, which concurrent requests overlap. Each spill thread reserves a request, so larger
-// ones would leave room for too few threads; see journal/many-cores.md.
+// ones would allow too few threads; see journal/many-cores.md.
 constexpr double kMaxFlashLatencySeconds = 0.0005;
 constexpr std::size_t kMaxFlashRequestBytes = 4 * kMiB;
 // Extents are the units that get a step, and each step should get a few from every disk.
@@ -197,7 +197,8 @@ std::size_t choose_held_page_count(std::size_t queue_count, const RoundShape& sh
   return std::min({get_held_bytes(kExchangeBatchBytes), max_bytes, get_max_held_bytes(arena_bytes)}) / shape.page_bytes;
 }
 
-// Returns the room for pages that wait for grants. The more receivers there are, the more of them are slow at any time.
+// Returns the space for pages that wait for grants. The more receivers there are, the more of them are slow at any
+// time.
 std::size_t choose_send_queue_bytes(std::size_t request_bytes, std::size_t arena_bytes, const RoundShape& shape) {
   if (!shape.may_reread) return 2 * request_bytes;
   // Several senders may have the same holder for a while.

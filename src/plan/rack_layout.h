@@ -10,7 +10,7 @@
 namespace pipesort::plan {
 
 // The replicas of a larger rack stay in it, because the others would get too many. This leaves two equal racks some
-// room for lost nodes.
+// space for lost nodes.
 inline constexpr double kMaxReplicatedRackFraction = 0.6;
 
 struct NodeLocation {

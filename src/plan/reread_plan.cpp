@@ -180,7 +180,7 @@ sort::RereadSchedule choose_reread_schedule(const pb::RereadPlan& plan, double c
        .retained_fraction = (plan.retained_fraction() + plan.early_spill_fraction()) * capacity_factor,
        .max_merged_fraction = (plan.step_count() - 1e-6) * plan.step_fraction()},
       plan.is_forced());
-  // The schedule's spare memory has no room for the presorted records of further steps.
+  // The schedule's spare memory has no space for the presorted records of further steps.
   if (plan.has_presorted_input()) schedule.lookahead_step_count = sort::kLookaheadStepCount;
   return schedule;
 }

@@ -8,7 +8,7 @@
 namespace pipesort::plan {
 namespace {
 
-// One exbibyte, which leaves room for margins in 64-bit byte counts.
+// One exbibyte, which leaves a margin in 64-bit byte counts.
 constexpr double kMaxOutputBytes = 0x1p60;
 
 }  // namespace

@@ -44,7 +44,7 @@ double get_recovery_bytes_per_record(const SortShape& shape, std::uint32_t node_
   double earlier_parity_factor = shape.output_parity_fraction;
   for (std::uint32_t loss_count = 1; loss_count <= std::min(shape.covered_loss_count, node_count - 1); ++loss_count) {
     const std::uint32_t remaining_count = node_count - loss_count;
-    // After a loss of more, such as a rack, a sort that has no room for new buckets continues directly.
+    // After a loss of more, such as a rack, a sort that has no space for new buckets continues directly.
     if (loss_count > storage::kMaxParityCount) remaining.bucket_fraction = 0;
     const double range_factor = get_range_factor(shape, node_count, remaining_count);
     remaining.output_replica_count = std::min(shape.output_replica_count, remaining_count);

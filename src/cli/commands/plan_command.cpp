@@ -136,7 +136,7 @@ void resolve_protection(const PlanArguments& arguments, std::size_t node_count, 
   }
 }
 
-// As in the admission of a sort, merge groups need room for their buckets.
+// As in the admission of a sort, merge groups need space for their buckets.
 pb::Prediction predict_within_capacity(std::span<const pb::NodeHardware> nodes, plan::SortShape& shape,
                                        const PlanArguments& arguments) {
   pb::Prediction prediction = plan::predict_sort(nodes, shape, arguments.scenario);
@@ -152,7 +152,7 @@ pb::Prediction predict_within_capacity(std::span<const pb::NodeHardware> nodes, 
   if (spare_bytes < 0 && prediction.exchange_route() == pb::grouped && shape.exchange_route != pb::grouped) {
     shape.may_use_groups = false;
     pb::Prediction direct = predict_within_capacity(nodes, shape, arguments);
-    direct.set_exchange_reason("the disks have no room for the buckets of merge groups");
+    direct.set_exchange_reason("the disks have no space for the buckets of merge groups");
     *direct.mutable_exchange_options() = prediction.exchange_options();
     return direct;
   }

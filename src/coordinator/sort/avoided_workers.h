@@ -8,7 +8,7 @@
 namespace pipesort::coordinator {
 
 // Returns the slow workers that the sort's next round gives no range and no output: the slowest ones without which the
-// output still gets its protection and has room. A worker that the job has avoided before counts as slow.
+// output still gets its protection and has space. A worker that the job has avoided before counts as slow.
 // `round_bytes` is the space that the latest round has taken beyond its finished ranges, which the next does not need
 // again.
 std::set<std::string> choose_avoided_workers(const SortParameters& parameters, const WorkerMap& workers,

@@ -29,7 +29,7 @@ bool has_irreplaceable_input(const SortParameters& parameters, const WorkerMap& 
 // Keeps output off `full_disks`. A receiver that has no other disk becomes scan-only; at least one must have.
 void exclude_full_disks(const DiskIdSet& full_disks, const WorkerMap& workers, pb::RoundPlan& plan);
 
-// Returns the usable disks of `member` that have room for output.
+// Returns the usable disks of `member` that have space for output.
 std::vector<std::uint32_t> list_output_disks(const pb::RoundMember& member, const WorkerMap& workers);
 
 // These return the members that may get a range and have not left, in ascending order. A new plan has at least one.

@@ -371,7 +371,7 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
   if (grouped.full_disks == admission.full_disks && ledger.get_space_factor(job_id, grouped.requirement) >= 1)
     return grouped;
   SortAdmission direct = plan_with(0, false);
-  direct.model.prediction.set_exchange_reason("the disks have no room for the buckets of merge groups");
+  direct.model.prediction.set_exchange_reason("the disks have no space for the buckets of merge groups");
   *direct.model.prediction.mutable_exchange_options() = admission.model.prediction.exchange_options();
   return direct;
 }

@@ -65,7 +65,7 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
                              std::optional<std::uint64_t> finished_record_count = std::nullopt,
                              const ManifestPointer& replaced = nullptr, double missing_piece_fraction = 1);
 
-// Returns whether the requirement of plan_admission() would fit. An admitted sort needs no room for a further loss.
+// Returns whether the requirement of plan_admission() would fit. An admitted sort needs no space for a further loss.
 bool has_space_for_sort(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
                         const std::string& job_id, std::optional<std::uint64_t> finished_record_count);
 

@@ -15,7 +15,7 @@ using TaggedRecordSink = std::function<void(Bytes tagged_records)>;
 // few times. A partial total has the least ordinal of its records. Not thread-safe.
 class Combiner {
  public:
-  // `aggregation` must outlive the combiner. The table has room for at least one key.
+  // `aggregation` must outlive the combiner. The table has space for at least one key.
   Combiner(const Aggregation& aggregation, std::size_t memory_bytes);
 
   // Returns the number of keys that fit in `memory_bytes`.

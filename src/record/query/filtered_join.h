@@ -40,7 +40,7 @@ class FilteredJoin {
   // `definition` must outlive the object.
   FilteredJoin(const JoinDefinition& definition, JoinSources sources, ProgressHandler report_progress);
 
-  // Fills `destination`, which has room for whole output records, unless those end. Returns their size. Throws
+  // Fills `destination`, which has space for whole output records, unless those end. Returns their size. Throws
   // ProofError, and InvalidKeyError if the condition depends on an invalid value.
   std::size_t read(MutableBytes destination);
 

@@ -27,7 +27,7 @@ class MergeJoin {
   // `layout` must outlive the object.
   MergeJoin(const JoinLayout& layout, JoinSources sources);
 
-  // Fills `destination`, which has room for whole joined records, unless those end. Returns their size.
+  // Fills `destination`, which has space for whole joined records, unless those end. Returns their size.
   std::size_t read(MutableBytes destination);
 
   // Reads both streams to their end, and returns the number of further joined records, without producing them.

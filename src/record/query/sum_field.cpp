@@ -18,7 +18,7 @@ constexpr std::size_t kMaxLimbDigitCount = 38;
 constexpr std::size_t kLowLimbDigitCount = 18;
 constexpr std::size_t kMaxFractionDigitCount = 18;
 
-// With leading zeros, and room for the unused digit of a packed number.
+// With leading zeros, and space for the unused digit of a packed number.
 using SumDigits = std::array<char, 4 * kLowLimbDigitCount>;
 
 std::size_t count_field_digits(const pb::SchemaField& field) {

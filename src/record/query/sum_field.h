@@ -22,7 +22,7 @@ class SumField {
   static constexpr std::size_t kMaxLimbCount = 2;
   static constexpr std::uint64_t kLimbBase = 1'000'000'000'000'000'000;
 
-  // A partial total has room for the sum of `max_record_count` values. Throws InvalidInputError unless `field` of
+  // A partial total has space for the sum of `max_record_count` values. Throws InvalidInputError unless `field` of
   // `schema` has exact numbers.
   SumField(const pb::Schema& schema, const pb::SchemaField& field, std::uint32_t output_offset,
            std::uint64_t max_record_count);

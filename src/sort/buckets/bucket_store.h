@@ -23,7 +23,7 @@ namespace pipesort::sort {
 
 struct BucketStoreSettings {
   std::uint32_t step_count = 1;
-  // A multiple of kIoAlignment that has room for a tagged record.
+  // A multiple of kIoAlignment that has space for a tagged record.
   std::size_t page_bytes = 0;
   // At least get_min_page_count().
   std::size_t page_count = 0;
@@ -134,7 +134,7 @@ class BucketStore : public std::enable_shared_from_this<BucketStore> {
 
   SegmentRead prepare_read(std::shared_ptr<const Segment> segment, std::size_t first_frame_index,
                            std::size_t end_frame_index) const;
-  // Starts a read that has no pages. `buffer` needs room for them.
+  // Starts a read that has no pages. `buffer` needs space for them.
   void submit_read(const SegmentRead& read, const std::shared_ptr<const Buffer>& buffer, const std::stop_token& stop,
                    io::DiskCallback callback) const;
   // Calls `visit` with each frame. `buffer` is that of submit_read(), or null if the read has pages. Throws

@@ -37,7 +37,7 @@ PiecePage parse_piece_page(Bytes page, std::size_t tagged_size);
 // each page to the holder of its piece. Not thread-safe.
 class PieceFramer {
  public:
-  // Pages must have room for one tagged record and the trailer.
+  // Pages must have space for one tagged record and the trailer.
   PieceFramer(std::size_t tagged_size, Partitioner::AcquirePage acquire_page, Partitioner::SendPage send_page)
       : tagged_size_(tagged_size), acquire_page_(std::move(acquire_page)), send_page_(std::move(send_page)) {}
 

@@ -23,7 +23,7 @@ struct FileTargets {
 FileTargets resolve_file_targets(const std::vector<std::string>& input_paths, const std::filesystem::path& output_path,
                                  std::vector<std::filesystem::path> temp_directories);
 
-// Throws RefusedError unless `output_disk` has room for `output_bytes`, and then `run_disks` for `run_bytes`.
+// Throws RefusedError unless `output_disk` has space for `output_bytes`, and then `run_disks` for `run_bytes`.
 void validate_free_space(const io::Disk& output_disk, std::uint64_t output_bytes, const io::DiskSet& run_disks,
                          std::uint64_t run_bytes);
 

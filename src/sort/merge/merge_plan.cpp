@@ -8,7 +8,7 @@ namespace pipesort::sort {
 std::size_t get_max_fan_in(const StoreGeometry& geometry, std::size_t pool_page_count) {
   const bool may_compress = geometry.compression != CompressionMode::kOff;
   const std::size_t page_count = pool_page_count - geometry.get_spill_reserve(may_compress ? 1 : 0);
-  // One page that is being merged and one that is being read, and room to decompress the first.
+  // One page that is being merged and one that is being read, and space to decompress the first.
   const double min_pages_per_run = may_compress ? kMaxBlockExpansion + 1 : 2;
   // A read has 2 * page_count / fan_in pages. Below half a seek per read, another pass (two transfers) is faster.
   const double pages_per_run = std::max(min_pages_per_run, geometry.seek_page_count / 4);

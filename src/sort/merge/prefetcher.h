@@ -29,7 +29,7 @@ class Prefetcher {
 
   std::span<DiskRun> get_runs() const { return runs_; }
 
-  // Submits the most urgent reads for which there is room.
+  // Submits the most urgent reads for which there is space.
   void submit_reads();
 
   // Waits for the next block of a run, if it has one, and appends it to the run's blocks. Throws IoError and

@@ -103,7 +103,7 @@ class RunMerger {
   // load, and would not order the reads of the released slice before the reuse of pages that it shared with the next
   // one.
   std::atomic<std::uint64_t> release_barrier_ = 0;
-  // Room for the pivot of each cursor.
+  // Space for the pivot of each cursor.
   std::vector<std::byte> unpacked_pivots_;
   std::vector<std::byte> last_bound_;
   bool is_finished_ = false;

@@ -83,7 +83,7 @@ class SpillPolicy {
 
   // Returns the free pages that a batch must leave in the pool.
   std::size_t count_reserved_pages() const;
-  // Returns whether the pool has room for any waiting batch.
+  // Returns whether the pool has space for any waiting batch.
   bool can_admit_batch() const;
   // Returns the action for an idle thread. Beside a busy one, it only begins and writes spills of the oldest runs.
   SpillAction choose_action() const;

@@ -50,7 +50,7 @@ class Spiller {
 
   // Spills are allowed only while the merge waits at its limit. After that, it must call borrow_runs().
   void report_merge_waiting(bool is_waiting);
-  // Spills and merges until the pool has room to merge all runs with records below `limit` at once, and returns them.
+  // Spills and merges until the pool has space to merge all runs with records below `limit` at once, and returns them.
   // They include the runs of all batches that had pages before the call. No batch gets pages until
   // report_merge_progress(). Throws as acquire_pages() does.
   BorrowedRuns borrow_runs(const MergeLimit& limit, const std::stop_token& stop);

@@ -16,7 +16,7 @@ class Partitioner {
   using AcquirePage = std::function<Buffer()>;
   using SendPage = std::function<void(std::uint32_t member_index, Buffer page)>;
 
-  // Pages must have room for one tagged record.
+  // Pages must have space for one tagged record.
   Partitioner(std::size_t member_count, AcquirePage acquire_page, SendPage send_page);
 
   // Adds the raw records that lie in a range of `table`, and returns their number. `records` have consecutive ordinals.

@@ -31,7 +31,7 @@ struct RereadSchedule {
   double resend_ratio = 0;
   // What a receiver spills nevertheless.
   double spilled_fraction = 0;
-  // At least kLookaheadStepCount, and more if memory has room for further steps.
+  // At least kLookaheadStepCount, and more if memory has space for further steps.
   std::uint32_t lookahead_step_count = kLookaheadStepCount;
 
   double get_withheld_fraction() const { return merged_fraction * resend_ratio; }

@@ -17,7 +17,7 @@ class ChunkBuffers {
     std::size_t early_buffers_per_disk = 0;
   };
 
-  // Waits until `arena` has room for the pools.
+  // Waits until `arena` has space for the pools.
   ChunkBuffers(std::shared_ptr<MemoryArena> arena, std::size_t disk_count, const Sizes& sizes,
                const std::stop_token& stop = {});
 

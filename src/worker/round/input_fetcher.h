@@ -28,7 +28,7 @@ class InputFetcher {
     bool waits_for_stalled_replica = false;
   };
 
-  // Returns `buffer`, which needs room for them, with the verified records. Throws UnavailableError if no source has
+  // Returns `buffer`, which needs space for them, with the verified records. Throws UnavailableError if no source has
   // them or the caller gives up, InvalidRecordError and CancelledError.
   Buffer fetch_chunk(const Chunk& chunk, Buffer buffer, const Options& options, const std::stop_token& stop);
 

@@ -16,14 +16,14 @@ namespace pipesort::worker {
 // members request. Thread-safe.
 class InputRebuilder {
  public:
-  // Waits until the arena of `context` has room for the buffers, and borrows more where it can. `input` must outlive
+  // Waits until the arena of `context` has space for the buffers, and borrows more where it can. `input` must outlive
   // the object.
   InputRebuilder(const storage::StorageContext& context, const InputLayout& input,
                  const plan::RebuildSettings& settings, const std::atomic<bool>& may_borrow,
                  const std::stop_token& stop);
 
   // The chunk of a share is rebuilt when the caller waits for it. That throws UnavailableError if too many columns are
-  // lost. `buffer` needs room for the records.
+  // lost. `buffer` needs space for the records.
   storage::PendingRead read(const Chunk& chunk, Buffer buffer, storage::ReadMode mode,
                             storage::SlowDisks slow_disks) const;
 

@@ -265,14 +265,14 @@ bool SendMachine::has_read_up_to(std::size_t disk_index, std::uint32_t step) con
 }
 
 // A step opens once the previous one has its marker, so that its pages cannot delay that marker, and once the receivers
-// are near enough to have room for it. A disk may read one step further.
+// are near enough to have space for it. A disk may read one step further.
 void SendMachine::advance_steps() {
   if (!has_ranges_) return;
   // Until step 0 is complete no merge frees memory, so only spare memory takes further steps.
-  const std::uint32_t last_step_with_room = completed_step_count_ > 0
-                                                ? completed_step_count_ + schedule_.lookahead_step_count - 1
-                                                : schedule_.lookahead_step_count - sort::kLookaheadStepCount;
-  open_step_ = std::max(open_step_, std::min(marker_, last_step_with_room));
+  const std::uint32_t last_step_with_space = completed_step_count_ > 0
+                                                 ? completed_step_count_ + schedule_.lookahead_step_count - 1
+                                                 : schedule_.lookahead_step_count - sort::kLookaheadStepCount;
+  open_step_ = std::max(open_step_, std::min(marker_, last_step_with_space));
   for (std::size_t index = 0; index < disks_.size(); ++index) {
     DiskState& disk = disks_[index];
     // A running first read may still add a read to any step.

@@ -17,7 +17,7 @@ namespace pipesort::worker {
 namespace {
 
 constexpr std::size_t kMaxUploadPartBytes = 16 * kMiB;
-// An object has up to this many parts' worth of records. That leaves room for a CSV of 19 times their size.
+// An object has up to this many parts' worth of records. That leaves space for a CSV of 19 times their size.
 constexpr std::uint64_t kMaxRecordPartCount = 512;
 // The disks are idle while each stream uploads its last part, so that should be a small share.
 constexpr std::uint64_t kMinPartsPerStream = 32;

@@ -21,7 +21,7 @@ def test_plan_gives_up_merge_groups_and_then_the_sort_as_the_disks_shrink():
     large, medium, small = (predict("--disk-capacity", size) for size in ("1TB", "200GB", "100GB"))
     assert large["exchange_route"] == "grouped" and large["spare_bytes_per_node"] > 2e12
     assert medium["exchange_route"] == "deferred" and medium["spare_bytes_per_node"] > 0
-    assert "no room" in medium["exchange_reason"]
+    assert "no space" in medium["exchange_reason"]
     assert small["spare_bytes_per_node"] == pytest.approx(medium["spare_bytes_per_node"] - 400e9, abs=10)
     assert b"would be refused" in run_pipesort("plan", *FIRM, "--disk-capacity", "100GB").stdout
 

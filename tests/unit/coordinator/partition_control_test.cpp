@@ -171,7 +171,7 @@ TEST_F(PartitionSpaceTest, RangeThatExceedsItsWorkerIsRefusedWithItsSize) {
   request.mutable_sort()->set_partition_like("reference");
   const pb::JobStatus status = cluster_.run_job(request);
   EXPECT_EQ(status.error().code(), static_cast<std::uint32_t>(ErrorCode::kRefused));
-  EXPECT_THAT(status.error().message(), AllOf(HasSubstr("has about record_count="), HasSubstr("has room for"),
+  EXPECT_THAT(status.error().message(), AllOf(HasSubstr("has about record_count="), HasSubstr("has space for"),
                                               HasSubstr("partition_like does not allow")));
 
   request.set_job_id("unconstrained");

@@ -273,7 +273,7 @@ TEST(CostModelTest, RecoveryRoundTakesLongerTheMoreItSortsAndSpillsOnlyRebuiltIn
     cluster.shape.sorted_fraction = part_count / 32.0;
     const pb::Prediction prediction = cluster.predict();
     EXPECT_GT(prediction.seconds(), std::exchange(previous_seconds, prediction.seconds()));
-    // Senders never withhold rebuilt records. Memory has room for those of 23 parts.
+    // Senders never withhold rebuilt records. Memory has space for those of 23 parts.
     const double rebuilt_bytes_per_part = cluster.shape.get_bytes() * cluster.shape.rebuilt_fraction / 31 / 32;
     EXPECT_LE(prediction.spilled_bytes_per_node(), std::max(0, part_count - 23) * rebuilt_bytes_per_part) << part_count;
   }

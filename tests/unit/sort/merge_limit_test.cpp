@@ -86,7 +86,7 @@ class MergeLimitTest : public RunStoreTest {
     }
   }
 
-  // Sorts as the senders of a cluster would with room for `capacity` records: each step's records arrive in full
+  // Sorts as the senders of a cluster would with space for `capacity` records: each step's records arrive in full
   // before the limit passes its cut point, and the store never has more than `capacity` that it cannot merge.
   MergeResult sort_with_rereads(std::size_t capacity, std::size_t early_spill_count = 0) {
     constexpr std::size_t kStepCount = 16;

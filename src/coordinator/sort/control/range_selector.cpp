@@ -127,7 +127,7 @@ void RangeSelector::refuse_range(std::uint32_t member_index, std::optional<std::
     return fmt::format("record_count={} ({})", count, format_size(count * shape_.record_size));
   };
   throw InsufficientSpaceError(
-      "the partition for worker {} has {}, but a worker has room for {}; {} does not allow it to be divided",
+      "the partition for worker {} has {}, but a worker has space for {}; {} does not allow it to be divided",
       plan_.members(static_cast<int>(member_index)).worker(),
       record_count ? "about " + describe_size(*record_count) : "more than " + describe_size(max_record_count),
       describe_size(max_record_count), control_.partitions.empty() ? "group_prefix" : "partition_like");

@@ -264,7 +264,7 @@ void SortJob::check_round_limit() {
 // A sort that has started with merge groups keeps them, unless only a direct round still fits.
 SortAdmission SortJob::plan_exchange(WorkerList receivers) const {
   SortParameters parameters = parameters_;
-  // A round that only tallies the input has no buckets, and the memory reserve has no room for any.
+  // A round that only tallies the input has no buckets, and the memory reserve has no space for any.
   parameters.shape.may_use_groups =
       !find_unfinished_ranges(progress_).ranges.empty() && context_.get_budget().reserve_bytes() == 0;
   parameters.shape.deadline_seconds = context_.get_request().deadline_seconds() - context_.get_elapsed_seconds();
@@ -286,7 +286,7 @@ SortAdmission SortJob::plan_exchange(WorkerList receivers) const {
     SortAdmission grouped = plan_route(pb::ExchangeRoute::grouped);
     if (unscanned_fraction == 0 || ledger.get_space_factor(context_.get_job_id(), grouped.requirement) >= 1)
       return grouped;
-    context_.add_event("buckets_discarded", "the disks have no room for the missing pieces");
+    context_.add_event("buckets_discarded", "the disks have no space for the missing pieces");
   } catch (const RefusedError& error) {
     context_.add_event("buckets_discarded", error.what());
   }
@@ -372,7 +372,7 @@ void SortJob::announce_round(const pb::RoundPlan& plan) {
 
 void SortJob::start_round() {
   check_round_limit();
-  // If there is no room for all records, this round only samples what the filter keeps.
+  // If there is no space for all records, this round only samples what the filter keeps.
   if (needs_sorted_record_estimate(parameters_, progress_) &&
       !has_space_for_sort(parameters_, list_writable_workers(context_.get_workers()), context_.get_space_ledger(),
                           context_.get_job_id(), std::nullopt)) {

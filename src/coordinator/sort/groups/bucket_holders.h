@@ -46,7 +46,7 @@ class BucketHolders {
   bool has_lost_holder(const RoundMembers& members) const;
   // Deletes all buckets, and frees their memory.
   void discard();
-  // For a complete output, which a further fault may damage. Does so unless each holder also has room for a whole
+  // For a complete output, which a further fault may damage. Does so unless each holder also has space for a whole
   // partition with its protection, which is the most that the steps before the commit write there.
   void discard_if_space_is_short();
 
