@@ -21,6 +21,7 @@ class PacingDetectorTest : public testing::Test {
       members_.push_back({.member_index = index,
                           .group_index = index / group_size,
                           .cpu_busy_fraction = 0.3,
+                          .cpu_queue_length = 0.3,
                           .planned_record_count = kRoundSeconds * kHealthyRate});
     }
   }
@@ -35,7 +36,7 @@ class PacingDetectorTest : public testing::Test {
   }
 
   void saturate_member(std::uint32_t index, double group_pace) {
-    members_[index].cpu_busy_fraction = 1;
+    members_[index].cpu_busy_fraction = members_[index].cpu_queue_length = 1;
     paces_[members_[index].group_index] = group_pace;
   }
 
@@ -77,10 +78,19 @@ TEST_F(PacingDetectorTest, SaturatedMemberOfAGroupThatKeepsUpKeepsItsRange) {
 
 TEST_F(PacingDetectorTest, NobodyIsBlamedWhileMostProcessorsAreBusy) {
   form_groups(4, 50);
-  for (PacedMember& member : members_) member.cpu_busy_fraction = 0.6;
+  for (PacedMember& member : members_) member.cpu_busy_fraction = member.cpu_queue_length = 0.6;
   saturate_member(70, 0.5);
   run_for(300);
   EXPECT_THAT(detector_.find_pacing_members(0), IsEmpty());
+}
+
+TEST_F(PacingDetectorTest, LongQueueRevealsAStarvedMemberAmongBusyOnes) {
+  form_groups(4, 50);
+  for (PacedMember& member : members_) member.cpu_busy_fraction = member.cpu_queue_length = 0.6;
+  saturate_member(70, 0.65);
+  members_[70].cpu_queue_length = 4;
+  run_for(60);
+  EXPECT_THAT(detector_.find_pacing_members(kChangeSeconds), ElementsAre(70));
 }
 
 TEST_F(PacingDetectorTest, NobodyIsBlamedForAGroupThatItsDisksLimit) {

@@ -8,9 +8,9 @@
 namespace pipesort::coordinator {
 namespace {
 
-// A processor counts only while it is also twice as busy as the median one, which could otherwise take no more work.
+// A processor counts only while it also has twice the queue of the median one, which could otherwise take no more work.
 constexpr double kMinSaturatedCpuFraction = 0.8;
-constexpr double kMinSaturatedCpuFactor = 2;
+constexpr double kMinSaturatedQueueFactor = 2;
 // The fastest group is this much faster than another one without any slow member.
 constexpr double kGroupRateNoiseFraction = 0.03;
 // Less than this may be one pause.
@@ -30,16 +30,16 @@ void PacingDetector::add_members(std::span<const PacedMember> members, double se
   if (groups_.empty()) start_seconds_ = check_seconds_ = seconds;
   const double elapsed_seconds = seconds - std::exchange(check_seconds_, seconds);
   update_groups(members, elapsed_seconds);
-  std::vector<double> busy_fractions;
-  for (const PacedMember& member : members) busy_fractions.push_back(member.cpu_busy_fraction);
-  const double min_busy_fraction =
-      std::max(kMinSaturatedCpuFraction, kMinSaturatedCpuFactor * find_median(std::move(busy_fractions)));
+  std::vector<double> queue_lengths(members.size());
+  std::ranges::transform(members, queue_lengths.begin(), &PacedMember::cpu_queue_length);
+  const double min_queue_length = kMinSaturatedQueueFactor * find_median(std::move(queue_lengths));
   const double reference_rate = get_reference_rate(planned_seconds);
   for (const PacedMember& member : members) {
     Member& state = members_[member.member_index];
     const Group& group = groups_.at(member.group_index);
     state.group_index = member.group_index;
-    const bool is_pacing = member.cpu_busy_fraction >= min_busy_fraction && reference_rate > 0 &&
+    const bool is_pacing = member.cpu_busy_fraction >= kMinSaturatedCpuFraction &&
+                           member.cpu_queue_length >= min_queue_length && reference_rate > 0 &&
                            group.rate.get_rate() >= kMinPacedRateFraction * reference_rate &&
                            member.output_record_count < member.planned_record_count;
     // A group can gain no more than the idle time of its disks.

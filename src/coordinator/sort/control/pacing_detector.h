@@ -14,6 +14,8 @@ struct PacedMember {
   std::uint32_t group_index = 0;
   // The recent mean, including the time in which its threads have waited for a core.
   double cpu_busy_fraction = 0;
+  // The recent mean of its runnable threads. Unlike the busy fraction, it has no upper bound.
+  double cpu_queue_length = 0;
   // The recent mean over its disks.
   double disk_busy_fraction = 0;
   // Of this round.

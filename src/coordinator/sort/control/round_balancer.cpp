@@ -35,6 +35,7 @@ std::vector<PacedMember> list_paced_members(const pb::RoundPlan& plan, const Rou
         {.member_index = static_cast<std::uint32_t>(index),
          .group_index = plan.members(index).group_index(),
          .cpu_busy_fraction = worker->second.load.get_means(WorkerLoad::kCpu).busy_fraction,
+         .cpu_queue_length = worker->second.load.get_means(WorkerLoad::kCpu).queue_length,
          .disk_busy_fraction = worker->second.load.get_disk_busy_fraction(),
          .output_record_count = static_cast<double>(members.get_progress(index).output_record_count()),
          .planned_record_count = static_cast<double>(plan.reread().ranges(index).record_count())});
