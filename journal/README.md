@@ -237,6 +237,7 @@ called the accumulator.
 - [check-of-compatibility](check-of-compatibility.md): Data of 0.5.0 after lost workers, exports and tokens through failovers, and the tarball.
 - [check-of-exports-and-job-ids](check-of-exports-and-job-ids.md): What a second reading of the replaced tests found.
 - [check-of-joins-and-parquet](check-of-joins-and-parquet.md): Joins and Parquet input against DuckDB, and a cleanup that deleted a replaced export.
+- [second-check-of-libraries](second-check-of-libraries.md): Imports and exports under faults, the Parquet writer, libcurl and Linux 6.1; a late cleanup that deleted an export, and absent keys taken for 0.
 - [check-of-sorts-and-buckets](check-of-sorts-and-buckets.md): Both exchanges and `sort-file` against NumPy under faults, and the frame codec on corrupt input.
 
 ## The code
