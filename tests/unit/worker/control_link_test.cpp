@@ -111,16 +111,19 @@ TEST_F(ControlLinkTest, LeavesASilentLeaderAndRejectsItAfterwards) {
   EXPECT_EQ(handler.last_revision, 9);
 }
 
-TEST_F(ControlLinkTest, LeavesASilentStandbyEarlyOnlyAtItsFirstAttempt) {
+TEST_F(ControlLinkTest, ReturnsToTheLeaderSoonIfTheStandbyIsSilent) {
   FakeCoordinator leader(create_transport(), 5);
+  // The timeouts then have their largest extension, so the load of this machine cannot extend them further.
+  leader.cluster_delay_seconds = 1000;
   FakeCoordinator standby(create_transport(), 5);
   standby.is_silent = true;
   start_link({leader.get_listen_address(), standby.get_listen_address()});
   ASSERT_TRUE(wait_for_revision(5));
+  const int registration_count = leader.registration_count;
   leader.is_silent = true;
-  // The first heartbeat is due after a tenth of the failure timeout, so heartbeats measure the wait.
-  ASSERT_TRUE(net::poll_until([&] { return standby.heartbeat_count > 0; }));
-  EXPECT_GE(standby.registration_count, 2);
+  ASSERT_TRUE(net::poll_until([&] { return leader.registration_count > registration_count; }));
+  // A heartbeat is due every 40 ms, and the wait is 0.4 s instead of 2 s.
+  EXPECT_LE(standby.heartbeat_count, 10);
 }
 
 TEST_F(ControlLinkTest, RejectsADeposedLeaderAfterARestartWithADamagedDisk) {
