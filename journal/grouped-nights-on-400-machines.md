@@ -131,3 +131,51 @@ Two nights that the targets name have never run, and one machine cannot hold the
 3. Do senders still starve? Both nights rebuild the input behind the slow link.
 
 They share one cluster, because its start costs as much as a night.
+
+## The third night: a restart every minute
+
+Commit 92284f1f, one run of 40 TB, on the same test bed. 24 workers were killed and started again, one each minute. The sort took **1,461 s**, and `verify --input` passed.
+The target is 800 s and the limit 467, so the night took **3.1 times** the limit.
+
+| Rounds | Seconds | Uplinks, disks, CPU while running | What happened |
+| --- | --- | --- | --- |
+| Distributions 1 to 10 | to 483 | 82 to 100%, 60 to 99%, 9 to 14% | Each minute completed only 11 to 14% of the input, although it scanned 21%. Two more rounds were ended for starved processors |
+| Distributions 11 and 12 | to 555 | 7 to 27%, 3 to 36%, 1 to 5% | Two senders had completed almost no slice, and sent 1.2 GB each while all others waited |
+| 15 merges, and the distributions between them | to 1,446 | 45 to 85%, 60 to 92%, 10% | Each minute had about 35 s of merging, and wrote 7% of the output |
+| Encoding and commit | to 1,461 | | |
+
+For each input byte, the disks moved 6.25 bytes and the uplinks 2.72, and 0.274 were stored as parity.
+
+- **No sender starved,** and the uplinks were full while input was rebuilt.
+- **A truncated round kept only 50 to 65% of its scan.** The holders also stored the rest, and read it in every merge: they had spilled 2.7 GB instead of 1.4, so the disks limited
+  the merges. [Slices are now consecutive](merge-groups.md#slices-come-from-ordinals). The next night's first round kept 96% of its scan.
+- **A restart in the merge stops the output for about 25 s:** 4 to 10 s to sync and finish the parity, 3 s of planning, 10 s of distribution, 2 s of planning, and 5 s until the first step is merged. The model
+  allows 6 s for a change of rounds. Only a recovery that runs beside the merge would remove that.
+
+## The fourth night: 100 TB of compressed transactions
+
+Commit 6568a618, one run. The input was `generate --parity --compress --distribution transactions`, which stores 36% of its bytes. A machine was destroyed at about 555 s, when three quarters of the output
+were written. The sort took **755 s**, and `verify --input` passed. The target is 720 s and the planner predicted 477. The uplinks' limit is 413 s, so the night took **1.83 times** that.
+
+| Rounds | Seconds | Half, 90%, last | Uplinks, disks, CPU | What ended them |
+| --- | --- | --- | --- | --- |
+| Link check and sample | to 7 | | | The slow link was found before the first round |
+| Distribution 1 | to 236 | | 95%, 91%, 21% | A machine with a starved processor was taken for a slow link |
+| Distribution 2 | to 268 | 262, 263, 267 | 57%, 83%, 11% | Three late senders with starved processors |
+| Distribution 3 | to 284 | 270, 279, 284 | 54%, 36%, 6% | Complete |
+| Merge 4, distribution 5 | to 334 | | | The disk that turned 10 times slower |
+| Merge 6 | to 571 | | 60%, 71%, 21% | The destroyed machine |
+| Distribution 7 | to 584 | 582, 583, 584 | 19%, 52%, 7% | Complete |
+| Merge 8 | to 751 | 648, 744, 748 | 31%, 34%, 10% | Complete |
+
+For each input byte, the disks moved 1.47 bytes and the uplinks 0.72. At 229 s, 80% of the senders had scanned between 5.8 and 6.0 GB, so they did finish together.
+
+1. **Three starved machines paced their groups: about 100 s.** Those racks wrote 12 to 19 MB/s of records for each member, and the others 22 to 26. The [rule for such members](pacing-members.md) never acted.
+   It wanted twice the busy fraction of the median processor. That fraction is at most one, and compression had probably raised the median to a half; no figure of it was kept. The rule now compares run queues.
+2. **The false slow link: about 45 s.** It is [cured](slow-senders.md) too.
+3. **The slow disk: about 30 s,** and **the destroyed machine: about 35 s.**
+
+## The fourth question
+
+Do the cures bring the two plain nights to their targets: 40 TB in 560 s, and 100 TB with a destroyed machine in 1,500 s? Neither has run with any of them.
+The same cluster is loaded again, with a new seed for the faults and the data.

@@ -25,7 +25,7 @@ busy during the distribution.
 
 ## The rule
 
-While a member's processor is saturated, it is charged with the time that its group loses against the fastest group, as far as
+While a member's processor is saturated, and has twice the run queue of the median one, it is charged with the time that its group loses against the fastest group, as far as
 the median member's disks are idle, and less what the others would need for its range. The round ends once that has reached the
 cost of a change of rounds, if the rest of the round would lose twice as much again. In each group the member with the highest
 charge then loses its range, so one change serves several, until 6% of a group have none. A round that ends for another reason
