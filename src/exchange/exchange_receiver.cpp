@@ -15,6 +15,8 @@ constexpr std::size_t kMinInFlightBytes = 256 * kKiB;
 // Behind a small switch buffer, a connection keeps a window of about 10 packets. 10 Gb/s and 1 ms then need grants for
 // more than 60 senders at once.
 constexpr std::size_t kCreditWindowFactor = 8;
+// The full grants of 16 silent senders can expire. See journal/rack-windows.md.
+constexpr std::size_t kExpiredWindowCount = 4;
 // A saturated link must earn less credit than its grants use.
 constexpr double kCreditLinkFraction = 0.98;
 
@@ -29,7 +31,8 @@ GrantLimits choose_grant_limits(const ExchangeOptions& options) {
           .sender_page_count = divide_rounding_up(window_page_count, share_count),
           .max_grantee_count = options.max_grantee_count,
           .min_in_flight_page_count = kMinInFlightBytes / options.page_size,
-          .credit_window_page_count = count_window_pages(options, kCreditWindowFactor * options.max_granted_bytes)};
+          .credit_window_page_count = count_window_pages(options, kCreditWindowFactor * options.max_granted_bytes),
+          .max_expired_page_count = kExpiredWindowCount * window_page_count};
 }
 
 }  // namespace

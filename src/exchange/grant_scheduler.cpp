@@ -63,6 +63,7 @@ std::optional<std::uint32_t> GrantScheduler::issue_grant(std::size_t free_page_c
   if (page_count == 0) return std::nullopt;
 
   sender.granted_count += page_count;
+  outstanding_count_ += page_count;
   add_link_credit(-static_cast<double>(page_count));
   update_counts(sender, sender.in_flight_count + page_count, sender.reserved_count + page_count);
   dequeue(sender);
@@ -84,14 +85,19 @@ bool GrantScheduler::try_start_frame(std::uint32_t sender_index, std::size_t pag
 void GrantScheduler::finish_frame(std::uint32_t sender_index, std::size_t page_count) {
   Sender& sender = senders_[sender_index];
   sender.received_count += page_count;
+  outstanding_count_ -= page_count;
   update_counts(sender, sender.in_flight_count - std::min(page_count, sender.in_flight_count), sender.reserved_count);
   enqueue_if_eligible(sender_index);
 }
 
-void GrantScheduler::expire_grant(std::uint32_t sender_index) { update_counts(senders_[sender_index], 0, 0); }
+void GrantScheduler::expire_grant(std::uint32_t sender_index) {
+  if (outstanding_count_ - in_flight_count_ < limits_.max_expired_page_count)
+    update_counts(senders_[sender_index], 0, 0);
+}
 
 void GrantScheduler::reset_sender(std::uint32_t sender_index) {
   Sender& sender = senders_[sender_index];
+  outstanding_count_ -= sender.granted_count - sender.received_count;
   sender.announced_count = sender.granted_count = sender.received_count;
   update_counts(sender, 0, 0);
 }

@@ -16,6 +16,8 @@ struct GrantLimits {
   std::size_t min_in_flight_page_count = 0;
   // Replaces window_page_count and max_grantee_count while the link has credit.
   std::size_t credit_window_page_count = 0;
+  // Granted pages that have expired and not arrived.
+  std::size_t max_expired_page_count = SIZE_MAX;
 };
 
 // Decides which senders may send how many pages to one receiver. It does no I/O.
@@ -52,6 +54,8 @@ class GrantScheduler {
   bool try_start_frame(std::uint32_t sender_index, std::size_t page_count, std::size_t free_page_count);
   void finish_frame(std::uint32_t sender_index, std::size_t page_count);
 
+  // Does nothing while max_expired_page_count is reached. The receiver itself is then the likely cause of the delay,
+  // and further grants would overflow its socket buffers.
   void expire_grant(std::uint32_t sender_index);
 
   // Forgets the sender's announced and granted pages that have not arrived.
@@ -109,6 +113,8 @@ class GrantScheduler {
   std::map<std::uint32_t, Rack> racks_;
   std::size_t queued_count_ = 0;
   std::uint64_t last_sequence_number_ = 0;
+  // Granted and not received, whether expired or not.
+  std::size_t outstanding_count_ = 0;
   std::size_t in_flight_count_ = 0;
   std::size_t reserved_count_ = 0;
   std::size_t grantee_count_ = 0;

@@ -64,6 +64,27 @@ TEST(GrantSchedulerTest, ExpiredGrantFreesItsPagesAndStaysUsable) {
   EXPECT_EQ(scheduler.issue_grant(100), 0);
 }
 
+TEST(GrantSchedulerTest, ReceiverThatGetsNoPagesStopsGranting) {
+  constexpr std::uint32_t kSenderCount = 100;
+  GrantScheduler scheduler(
+      kSenderCount,
+      {.window_page_count = 4, .sender_page_count = 4, .max_grantee_count = 1, .max_expired_page_count = 8});
+  for (std::uint32_t index = 0; index < kSenderCount; ++index) scheduler.announce(index, 4);
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(scheduler.issue_grant(/*free_page_count=*/1000), index);
+    scheduler.expire_grant(index);
+  }
+  EXPECT_EQ(scheduler.issue_grant(1000), std::nullopt);
+
+  ASSERT_TRUE(scheduler.try_start_frame(0, 4, 1000));
+  scheduler.finish_frame(0, 4);
+  scheduler.expire_grant(2);
+  EXPECT_EQ(scheduler.issue_grant(1000), 3);
+  scheduler.reset_sender(1);
+  scheduler.expire_grant(3);
+  EXPECT_EQ(scheduler.issue_grant(1000), 4);
+}
+
 TEST(GrantSchedulerTest, LinkCreditAdmitsFurtherGranteesUpToTheLargerWindow) {
   GrantScheduler scheduler(
       100, {.window_page_count = 8, .sender_page_count = 4, .max_grantee_count = 2, .credit_window_page_count = 12});
