@@ -27,6 +27,8 @@ Three rules replace the container and the link of [export generations](export-ge
   of the marker's upload is committed with the generation, before any part is written. The tests replay held requests after a
   cancellation and after a failover, and each gets `NoSuchUpload`.
 - **`_SUCCESS` is the commit.** A cleanup aborts the marker's upload, then reads the marker, and keeps the generation that it names.
+  A later `--replace` removes that marker, so its absence counts only if no such job has begun. A first export therefore has a second, empty
+  upload of `_SUCCESS`, which every cleanup aborts last, also the one with which each job begins. A cleanup deletes only if that upload is open after it has read the marker.
 
 | Rejected option | Why |
 | --- | --- |

@@ -38,7 +38,7 @@ All runs with a store used the mock on loopback.
 
 - A cancellation while the `DELETE` of the old `_SUCCESS` is on its way leaves the old objects without a marker. The manual says so.
 - A cleanup that is already running when a `--replace` inspects the prefix can still delete such an export, if it stalls until that job has removed
-  the marker. Both are lost only if that job then fails too.
+  the marker. Both are lost only if that job then fails too. The [check of the last fixes](second-check-of-fixes.md) has ended that.
 - A field with `hex` is text to conditions and lookups, so uppercase digits match nothing. CSV prints an empty value and a null alike.
 
 ## Tests

@@ -50,6 +50,12 @@ void set_rollback(const std::pair<std::string, std::string>& upload, pb::ObjectG
   generation.set_rollback_part_etag(upload.second);
 }
 
+// Returns the ID of the rollback's upload if the generation can be published without being staged, and otherwise "".
+std::string get_unstaged_rollback_id(const pb::ObjectGeneration& generation) {
+  const bool requires_staging = generation.has_staged_object_count() || !generation.rollback_part_etag().empty();
+  return requires_staging ? "" : generation.rollback_upload_id();
+}
+
 }  // namespace
 
 std::optional<pb::ExportMarker> parse_object_marker(const std::string& contents) {
@@ -131,6 +137,8 @@ pb::ObjectGeneration ObjectExportPrefix::start_marker_uploads(const pb::ObjectEx
       task.marker_etag().empty() ? std::nullopt : client_.read_small_object(get_marker_url(), stop_);
   if (replaced && replaced->etag == task.marker_etag())
     set_rollback(start_marker_upload(replaced->contents), generation);
+  if (task.marker_etag().empty() && generation.replaced_ids().empty())
+    generation.set_rollback_upload_id(client_.create_upload(get_marker_url(), stop_).id);
   generation.set_marker_upload_id(client_.create_upload(get_marker_url(), stop_).id);
   return generation;
 }
@@ -258,22 +266,31 @@ void ObjectExportPrefix::delete_replaced_objects(std::uint64_t generation_id,
 }
 
 bool ObjectExportPrefix::try_publish(const pb::ObjectExportTask& task, pb::ExportMarker marker) const {
-  abort_uploads(task.generation_id());
-  if (read_published_id() == task.generation_id()) return true;
   const pb::ObjectGeneration& generation = task.generation();
+  const std::string rollback_id = get_unstaged_rollback_id(generation);
+  const auto try_finish = [&] {
+    if (read_published_id() != task.generation_id()) return false;
+    abort_marker_upload(rollback_id);
+    return true;
+  };
+  abort_uploads(task.generation_id());
+  if (try_finish()) return true;
+  // If the marker's upload is still open after this listing, the listing has no upload of a later job.
+  const std::vector<net::MultipartUpload> marker_uploads = client_.list_uploads(get_marker_url(), stop_);
   const std::optional<std::string> part_etag =
       generation.has_staged_object_count()
           ? find_marker_part(generation)
           : upload_marker_part(generation, format_checked_marker(generation, std::move(marker)));
   if (part_etag) {
     // These are rollbacks, superseded uploads, and what tasks have left whose result was lost.
-    for (const net::MultipartUpload& other : client_.list_uploads(get_marker_url(), stop_)) {
-      if (other.url == get_marker_url() && other.id != generation.marker_upload_id()) abort_marker_upload(other.id);
+    for (const net::MultipartUpload& other : marker_uploads) {
+      if (other.url == get_marker_url() && other.id != generation.marker_upload_id() && other.id != rollback_id)
+        abort_marker_upload(other.id);
     }
     delete_replaced_objects(task.generation_id(), generation);
     if (!try_complete_marker(generation.marker_upload_id(), *part_etag)) return false;
   }
-  if (read_published_id() == task.generation_id()) return true;
+  if (try_finish()) return true;
   throw RefusedError("another program has written {}, or aborted its upload", get_marker_url().format());
 }
 
@@ -303,6 +320,15 @@ void ObjectExportPrefix::finish_publication(const pb::ExportGeneration& generati
   abort_marker_upload(objects.marker_upload_id());
 }
 
+// A missing _SUCCESS proves nothing once a later job may have deleted it. Such a job first completes this cleanup,
+// which ends the rollback's upload. So that upload must still be open after _SUCCESS has been read.
+bool ObjectExportPrefix::may_delete_objects(const pb::ExportGeneration& generation) const {
+  const std::string rollback_id = get_unstaged_rollback_id(generation.objects());
+  if (rollback_id.empty()) return true;
+  if (read_published_id() == generation.id()) return false;
+  return std::ranges::count(client_.list_uploads(get_marker_url(), stop_), rollback_id, &net::MultipartUpload::id) > 0;
+}
+
 // It deletes no replaced object, because a late request or a later job may have removed the marker of an export that is
 // still complete.
 void ObjectExportPrefix::roll_back(const pb::ExportGeneration& generation) const {
@@ -310,8 +336,8 @@ void ObjectExportPrefix::roll_back(const pb::ExportGeneration& generation) const
   // From here on, no task can publish the generation, or add an object to it.
   abort_marker_upload(objects.marker_upload_id());
   abort_uploads(generation.id());
-  delete_unpublished_objects({generation.id()});
-  if (!objects.rollback_upload_id().empty() && !client_.read_small_object(get_marker_url(), stop_))
+  if (may_delete_objects(generation)) delete_unpublished_objects({generation.id()});
+  if (!objects.rollback_part_etag().empty() && !client_.read_small_object(get_marker_url(), stop_))
     try_complete_marker(objects.rollback_upload_id(), objects.rollback_part_etag());
   abort_marker_upload(objects.rollback_upload_id());
 }

@@ -23,7 +23,8 @@ class ObjectExportPrefix {
 
   // Throws RefusedError if the prefix has an object that no export has written.
   pb::ObjectExportResult inspect() const;
-  // Returns `task.generation` with a new upload of _SUCCESS, and with one for a rollback if it replaces a marker.
+  // Returns `task.generation` with a new upload of _SUCCESS, and with one for a rollback if it replaces a marker, or
+  // nothing at all.
   pb::ObjectGeneration start_marker_uploads(const pb::ObjectExportTask& task) const;
   // Throws CorruptionError unless the store has exactly the parts of `task.uploads`.
   void check_uploads(const pb::ObjectExportTask& task) const;
@@ -69,6 +70,8 @@ class ObjectExportPrefix {
   // Throws RefusedError if the prefix has a marker, or objects of other generations afterwards.
   void delete_replaced_objects(std::uint64_t generation_id, const pb::ObjectGeneration& generation) const;
   void finish_publication(const pb::ExportGeneration& generation) const;
+  // Returns whether the objects of an abandoned generation are garbage. Requires that its marker's upload has ended.
+  bool may_delete_objects(const pb::ExportGeneration& generation) const;
   void roll_back(const pb::ExportGeneration& generation) const;
   void abort_marker_upload(const std::string& upload_id) const;
   void abort_uploads(std::uint64_t generation_id) const;

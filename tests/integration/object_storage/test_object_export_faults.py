@@ -15,6 +15,8 @@ from s3_mock import MockStore, Response, make_error, store_bytes
 
 RECORDS = make_records(60_000)
 EXPORT = ["export", "data", f"{ROOT}/night", "--job-id", "job", "--retry-failed"]
+# An attempt to export to an empty prefix begins one upload of _SUCCESS for its marker, and one for its rollback.
+MARKER_UPLOAD_COUNT = 2
 
 
 @pytest.fixture
@@ -36,6 +38,10 @@ def assert_complete_export(bucket, expected_records=RECORDS):
 
 def select_requests(operation, name="part-"):
     return lambda request: request.operation == operation and request.key.startswith(f"night/{name}")
+
+
+def is_marker_upload_listing(request):
+    return request.operation == "list_uploads" and request.query["prefix"] == "night/_SUCCESS"
 
 
 def test_no_object_appears_before_all_parts_and_the_marker_comes_last(cluster, store, bucket):
@@ -247,6 +253,45 @@ def test_cleanup_of_a_returning_worker_keeps_the_old_export_during_a_later_repla
     assert_complete_export(bucket)
 
 
+def fail_other_export(cluster, store):
+    """Each worker cleans up in the order of the attempts, so this one shows when it has finished the earlier ones."""
+    store.intercept = lambda request: (
+        make_error(403, "Denied") if request.operation == "upload_part" else store.carry_out(request)
+    )
+    cluster.run("export", "data", f"{ROOT}/other", expected_exit_code=EXIT_FAILED)
+
+
+def wait_for_other_cleanups(store, worker_count):
+    abort_count = worker_count * MARKER_UPLOAD_COUNT
+    wait_until(lambda: store.history.count(("abort", "other/_SUCCESS")) >= abort_count, f"{worker_count} cleanups end")
+
+
+def test_stalled_cleanup_keeps_a_published_generation_during_its_replacement(cluster, store, bucket):
+    # The first export has written _SUCCESS when it is cancelled.
+    publication_gate = RequestGate(store, select_requests("complete", "_SUCCESS"), holds_response=True)
+    export = cluster.spawn(*EXPORT)
+    publication_gate.wait_for_request()
+    cleanup_gate = RequestGate(store, select_requests("get", "_SUCCESS"))
+    cluster.run("cancel", "job")
+    export.wait(EXIT_CANCELLED)
+    publication_gate.open()
+    wait_until(lambda: len(cleanup_gate.held_requests) >= 3, "all cleanups are about to read _SUCCESS")
+    fail_other_export(cluster, store)
+    old_keys = set(store.objects)
+    # The replacement is held after it has deleted the old _SUCCESS.
+    replacement_gate = RequestGate(store, select_requests("complete"))
+    export = cluster.spawn(*EXPORT, "--replace")
+    replacement_gate.wait_for_request()
+    cleanup_gate.open()
+    wait_for_other_cleanups(store, worker_count=3)
+    cluster.run("cancel", "job")
+    export.wait(EXIT_CANCELLED)
+    wait_until(lambda: "night/_SUCCESS" in store.objects, "the old _SUCCESS is restored")
+    replacement_gate.open()
+    assert set(store.objects) == old_keys
+    assert_complete_export(bucket)
+
+
 def test_cleanup_of_a_returning_worker_keeps_a_published_generation_during_its_replacement(cluster, store, bucket):
     cluster.kill_workers_and_wait(2)
     # The first export has written _SUCCESS when it is cancelled.
@@ -256,18 +301,14 @@ def test_cleanup_of_a_returning_worker_keeps_a_published_generation_during_its_r
     cluster.run("cancel", "job")
     export.wait(EXIT_CANCELLED)
     gate.open()
-    # Each worker cleans up in the order of the attempts, so this later one shows when it has finished with the first.
-    store.intercept = lambda request: (
-        make_error(403, "Denied") if request.operation == "upload_part" else store.carry_out(request)
-    )
-    cluster.run("export", "data", f"{ROOT}/other", expected_exit_code=EXIT_FAILED)
-    wait_until(lambda: store.history.count(("abort", "other/_SUCCESS")) >= 2, "workers 0 and 1 clean up")
+    fail_other_export(cluster, store)
+    wait_for_other_cleanups(store, worker_count=2)
     old_keys = set(store.objects)
     gate = RequestGate(store, select_requests("complete"))
     export = cluster.spawn(*EXPORT, "--replace")
     gate.wait_for_request()
     start_workers(cluster, 2)
-    wait_until(lambda: store.history.count(("abort", "other/_SUCCESS")) >= 3, "worker 2 cleans up")
+    wait_for_other_cleanups(store, worker_count=3)
     cluster.run("cancel", "job")
     export.wait(EXIT_CANCELLED)
     wait_until(lambda: "night/_SUCCESS" in store.objects, "the old _SUCCESS is restored")
@@ -389,7 +430,7 @@ def test_export_survives_a_lost_worker(start_s3_cluster, store, bucket, operatio
     gate.open()
     assert export.wait().parse_json()["counters"]["task_retried"] >= 1
     assert_complete_export(bucket, sort_records(RECORDS))
-    assert store.history.count(("create_upload", "night/_SUCCESS")) == 1
+    assert store.history.count(("create_upload", "night/_SUCCESS")) == MARKER_UPLOAD_COUNT
 
 
 @pytest.mark.parametrize(
@@ -435,6 +476,30 @@ def test_resumed_worker_leaves_the_finished_export_alone(cluster, store, bucket)
     wait_until(lambda: cluster.list_nodes()["worker-0"]["state"] == "up", "worker 0 is up")
     wait_until(lambda: not cluster.count_threads("worker", 0, "task"), "worker 0 has no tasks")
     assert store.objects == objects
+    assert_complete_export(bucket)
+
+
+def test_resumed_publication_aborts_no_upload_of_a_later_replacement(cluster, store, bucket):
+    counter = itertools.count()
+    listing_gate = RequestGate(store, lambda request: is_marker_upload_listing(request) and next(counter) == 0)
+    export = cluster.spawn(*EXPORT)
+    listing_gate.wait_for_request()
+    cluster.pause("worker", 0)
+    export.wait()
+    old_keys = set(store.objects)
+    # The replacement is held after it has deleted the old _SUCCESS.
+    replacement_gate = RequestGate(store, select_requests("complete"))
+    export = cluster.spawn("export", "data", f"{ROOT}/night", "--replace", "--job-id", "replacement")
+    replacement_gate.wait_for_request()
+    listing_gate.open()
+    cluster.resume("worker", 0)
+    wait_until(lambda: cluster.list_nodes()["worker-0"]["state"] == "up", "worker 0 is up")
+    wait_until(lambda: not cluster.count_threads("worker", 0, "task"), "worker 0 has no tasks")
+    cluster.run("cancel", "replacement")
+    export.wait(EXIT_CANCELLED)
+    wait_until(lambda: "night/_SUCCESS" in store.objects, "the old _SUCCESS is restored")
+    replacement_gate.open()
+    assert set(store.objects) == old_keys
     assert_complete_export(bucket)
 
 
