@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+import time
 
 import pytest
 
@@ -492,6 +493,8 @@ def test_resumed_publication_aborts_no_upload_of_a_later_replacement(cluster, st
     export = cluster.spawn("export", "data", f"{ROOT}/night", "--replace", "--job-id", "replacement")
     replacement_gate.wait_for_request()
     listing_gate.open()
+    # The response must reach the worker's socket before the leader can cancel the stale task.
+    time.sleep(0.3)
     cluster.resume("worker", 0)
     wait_until(lambda: cluster.list_nodes()["worker-0"]["state"] == "up", "worker 0 is up")
     wait_until(lambda: not cluster.count_threads("worker", 0, "task"), "worker 0 has no tasks")
