@@ -11,7 +11,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import IO
 
-from benchmark_cluster import Document, LocalCluster, write_disk_emulation, use_temporary_cluster
+from benchmark_cluster import Document, LocalCluster, use_temporary_cluster, write_disk_emulation
 from import_files import GLOB, RECORD_SIZE, DiskInput, plan_inputs, write_inputs
 from profiles import PROFILES, SEEK_SECONDS, Profile
 

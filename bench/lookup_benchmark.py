@@ -80,7 +80,7 @@ def run_benchmark(cluster: LocalCluster, arguments: argparse.Namespace) -> Docum
     profile = PROFILES[arguments.profile]
     disks = [disk for worker_disks in cluster.list_disks() for disk in worker_disks]
     node_bytes = arguments.input_mb * 1e6 if arguments.input_mb else profile.input_bytes
-    chunk_count = int(node_bytes) // profile.disk_count // CHUNK_BYTES
+    chunk_count = max(1, int(node_bytes) // profile.disk_count // CHUNK_BYTES)
     sample_count = arguments.keys * arguments.batches + SINGLE_LOOKUP_COUNT
     workload = Workload(arguments.seed)
     for disk in disks:

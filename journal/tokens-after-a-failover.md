@@ -13,7 +13,8 @@ The restore of a volume needs a restart of its member, so the leader asks whethe
 commit only after a member has restarted. If a later leader finds most members with the stored start times, each commit since has reached one
 of those processes, and no revocation is lost. In any other case it still needs half of the workers.
 
-A `catalog restore` under a new prefix restarts no member. But the live workers leave the replaced catalog. So the leader also needs one worker
+A `catalog restore` under a new prefix restarts no member. So each new catalog writes a random epoch to a key outside all prefixes, and that is
+part of each member's identity. A restore into another etcd changes nothing in the old one. But the live workers leave the replaced catalog. So the leader also needs one worker
 that the previous leader had recorded as live, and waits for the others for one `failure_timeout`. It deletes the stored start times if it refuses a
 worker that has left, or while only other workers have joined. The first version accepted any worker, so one that had been down during the restore
 revived the old tokens.
@@ -31,9 +32,9 @@ revived the old tokens.
 ## What remains
 
 - A restart of most members, followed by the absence of most workers, equals a restore. Named clients then still wait.
-- A coordinator with the prefix of a replaced catalog accepts the old tokens if the old etcd still runs, a worker that died with the last leader
+- A coordinator with the prefix of a replaced catalog accepts the old tokens if the restore went to another etcd, the old one still runs, a worker that died with the last leader
   has missed the restore and joins it, and no other worker reaches it. That took half of the workers before.
 
 ## Tests
 
-`CatalogLineageTest`, test_tokens_after_failover.py, and `test_minority_that_has_missed_a_revocation_does_not_revive_the_token`, which now also outlasts the failure timeout.
+`CatalogLineageTest`, test_tokens_after_failover.py, and `test_minority_that_has_missed_a_revocation_does_not_revive_the_token`.

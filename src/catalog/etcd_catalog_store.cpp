@@ -1,8 +1,10 @@
 #include "catalog/etcd_catalog_store.h"
 
 #include "catalog/catalog_format.h"
+#include "catalog/etcd_processes.h"
 #include "util/error.h"
 #include "util/logging.h"
+#include "util/random_id.h"
 
 namespace pipesort::catalog {
 namespace {
@@ -16,6 +18,8 @@ constexpr Seconds kRetryTimeout{60};
 constexpr Seconds kRetryInterval{0.1};
 constexpr std::int64_t kMinCompactedBytes = 2 << 20;
 constexpr std::int64_t kDatabaseBytesPerUncompactedByte = 16;
+
+EtcdOperation make_epoch_put() { return EtcdOperation::make_put(kCatalogEpochKey, format_id(generate_random_id())); }
 
 }  // namespace
 
@@ -39,6 +43,7 @@ CatalogSnapshot EtcdCatalogStore::read_snapshot() {
 CatalogEntries EtcdCatalogStore::load() {
   CatalogSnapshot snapshot = read_snapshot();
   require_complete_catalog(snapshot.entries, prefix_);
+  if (snapshot.entries.empty()) write_transaction({make_epoch_put()});
   if (const std::optional<CatalogChange> change = apply_pending_change(snapshot.entries)) {
     write_pending_change(change->puts, change->deletes);
   }
@@ -64,6 +69,7 @@ void EtcdCatalogStore::restore(const CatalogEntries& entries) {
   }
   std::vector<std::string> old_keys;
   for (const auto& entry : old_entries) old_keys.push_back(entry.first);
+  write_transaction({make_epoch_put()});
   write_keys({{kRestoreMarkerKey, ""}}, {});
   write_separately(entries, old_keys);
   write_keys({}, {kRestoreMarkerKey});

@@ -49,7 +49,7 @@ void CatalogLineage::observe_etcd_processes(const catalog::EtcdProcesses& proces
   term_.catalog.commit();
 }
 
-// A restore under a new prefix restarts no member of etcd. But the live workers then leave this catalog.
+// A restore into another etcd cluster changes no identity in this one. But the live workers then leave this catalog.
 bool CatalogLineage::continues_previous_term() const {
   return has_etcd_kept_running_ && has_previous_live_worker_joined_ && !has_refused_former_worker_;
 }
@@ -73,6 +73,8 @@ std::optional<std::string> CatalogLineage::find_refusal(const pb::Registration& 
   const std::string& name = registration.worker();
   Refusal refusal{.seconds = term_.get_seconds()};
   bool may_join = registration.known_leaders().empty();
+  // A worker with empty disks cannot show that its predecessor of that name has stayed with this catalog.
+  if (may_join) previous_live_workers_.erase(name);
   for (const pb::StoredLeader& leader : registration.known_leaders()) {
     const std::uint64_t id = leader.catalog_id();
     if (id == term_.catalog_id && !is_outdated()) end_term_if_outdated(name, leader);

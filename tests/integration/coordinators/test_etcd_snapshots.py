@@ -14,6 +14,7 @@ from harness.snapshots import (
     restore_outdated_catalog,
     restore_snapshot_without_workers,
     start_workers,
+    wait_for_etcd_processes,
     wait_for_refusal,
 )
 from harness.waiting import wait_until
@@ -36,6 +37,7 @@ def take_snapshot_before_revocation(start_cluster, path, take_snapshot=copy_etcd
     cluster = start_cluster(nodes=nodes, disks=1, failure_timeout="2s")
     cluster.put_bytes("data", RECORDS)
     client = NamedClient(cluster, "writer", "former")
+    wait_for_etcd_processes(cluster)
     take_snapshot(cluster, path)
     cluster.kill_workers_and_wait(1)
     version = get_stored_version(cluster, 0)
@@ -84,7 +86,7 @@ def test_minority_that_has_missed_a_revocation_does_not_revive_the_token(start_c
     cluster, client = take_snapshot_before_revocation(start_cluster, tmp_path / "etcd", nodes=3)
     restore_snapshot_without_workers(cluster, tmp_path / "etcd")
     start_workers(cluster, 1)
-    cluster.wait_until_down(0, 2)
+    wait_for_etcd_processes(cluster)
     response = Api(cluster).request("DELETE", "/v1/datasets/data", token=client.token)
     assert response.status == 503 and "half of the worker_count=3" in response.text
     cluster.start_process("worker", 0)

@@ -40,17 +40,26 @@ def copy_etcd_directory(cluster, path):
     cluster.resume("etcd", 0)
 
 
+def read_etcd_config(cluster):
+    return yaml.safe_load((cluster.directory / "etcd-0" / "etcd.yaml").read_text())
+
+
+def run_etcdctl(cluster, *arguments):
+    """Runs the command against the first member, and returns its output."""
+    config = read_etcd_config(cluster)
+    security = config["client-transport-security"]
+    options = ["--endpoints", config["advertise-client-urls"], "--cert", security["cert-file"],
+               "--key", security["key-file"], "--cacert", security["trusted-ca-file"]]
+    return subprocess.check_output(["etcdctl", *options, *arguments], cwd=cluster.directory / "etcd-0", text=True)
+
+
 def restore_etcdctl_snapshot(cluster, path):
     """Writes the data directory that `etcdctl snapshot restore` makes of a current snapshot to `path`."""
-    directory = cluster.directory / "etcd-0"
-    config = yaml.safe_load((directory / "etcd.yaml").read_text())
-    security = config["client-transport-security"]
+    config = read_etcd_config(cluster)
     snapshot_path = path.with_suffix(".db")
-    save_options = ["--endpoints", config["advertise-client-urls"], "--cert", security["cert-file"],
-                    "--key", security["key-file"], "--cacert", security["trusted-ca-file"]]
     restore_options = [f"--{key}={config[key]}" for key in ("name", "initial-cluster", "initial-advertise-peer-urls")]
-    for arguments in (["save", *save_options], ["restore", "--data-dir", path, *restore_options]):
-        subprocess.run(["etcdctl", "snapshot", *arguments, snapshot_path], cwd=directory, check=True)
+    run_etcdctl(cluster, "snapshot", "save", snapshot_path)
+    run_etcdctl(cluster, "snapshot", "restore", "--data-dir", path, *restore_options, snapshot_path)
 
 
 def restart_from_etcd_copy(cluster, path):

@@ -1,8 +1,10 @@
 """Restores of etcd snapshots, after which a test starts the workers itself."""
 
+import re
 import shutil
+from pathlib import Path
 
-from harness.api import Api, configure_coordinator
+from harness.api import Api, configure_coordinator, wait_for_leader
 from harness.backups import restore_under_new_prefix, run_catalog_command
 from harness.waiting import wait_until
 
@@ -24,6 +26,13 @@ def start_leader(cluster, worker_count):
     cluster.start_process("coordinator", 0)
     wait_until(lambda: Api(cluster).get_role() == "leader", "the coordinator leads")
     wait_for_workers(cluster, worker_count)
+
+
+def wait_for_etcd_processes(cluster):
+    """Waits until the leader has compared the start times of all members of etcd with the stored ones."""
+    log_path = Path(cluster.get_process("coordinator", wait_for_leader(cluster))["log"])
+    pattern = rf"answering_count\W+{len(cluster.list_processes('etcd'))}\b"
+    wait_until(lambda: re.search(pattern, log_path.read_text().rpartition("term_started")[2]), "all members answer")
 
 
 def wait_for_refusal(cluster, expected_text, worker_count=1):

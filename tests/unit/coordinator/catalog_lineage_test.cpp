@@ -9,6 +9,9 @@ class CatalogLineageTest : public ClusterTest {
  protected:
   CatalogLineageTest() {
     generate_input(/*replica_count=*/2);
+    const std::uint64_t catalog_id = read_catalog_header(cluster_.store.entries).catalog_id();
+    for (std::size_t index = 0; index < kWorkerCount; ++index)
+      cluster_.get_worker(index).known_leaders.emplace_back().set_catalog_id(catalog_id);
     observe_etcd({"a1", "b1", "c1"});
   }
 
@@ -69,6 +72,14 @@ TEST_F(CatalogLineageTest, WorkerThatWasDownUnderThePreviousLeaderSufficesForNoL
     EXPECT_FALSE(has_current_tokens()) << term_index;
     replace_leader();
   }
+}
+
+TEST_F(CatalogLineageTest, WorkerThatKnowsNoLeaderDoesNotSuffice) {
+  cluster_.get_worker(0).known_leaders.clear();
+  lose_leader_and_most_workers();
+  observe_etcd({"a1", "b1", "c1"});
+  wait_for_failure_timeout();
+  EXPECT_FALSE(has_current_tokens());
 }
 
 TEST_F(CatalogLineageTest, LeadersFollowARollingRestartOfEtcd) {

@@ -73,6 +73,7 @@ pb::WorkerMessage ModelWorker::make_registration() {
   registration.set_host(name);
   registration.set_failure_domain(failure_domain);
   registration.set_rack(rack);
+  registration.mutable_known_leaders()->Add(known_leaders.begin(), known_leaders.end());
   registration.mutable_hardware()->set_memory_bytes(memory_bytes);
   registration.mutable_hardware()->set_thread_count(1);
   registration.mutable_hardware()->set_uplink_bytes_per_second(load.uplink_bytes_per_second);

@@ -68,6 +68,8 @@ class ModelWorker {
   const std::string name;
   std::string failure_domain = name;
   std::string rack;
+  // Those that its registrations name. Without any, it joins every catalog.
+  std::vector<pb::StoredLeader> known_leaders;
   std::vector<ModelDisk> disks;
   // Zero while no process runs.
   std::uint64_t incarnation = 0;
