@@ -13,7 +13,8 @@ All runs with a store used the mock on loopback.
 | Check | Size | Result |
 | --- | --- | --- |
 | `sort-file` against Python's stable sort: 22 record sizes from 1 to 1,001 bytes, up to 12 text, integer and float fields, ascending and descending, often at the record's end, with long common prefixes, duplicates and `--unique first`. From 0 to 30,000 records | 2,103 sorts | Equal bytes |
-| The same inputs with up to 150,000 records on five workers: `put` of files and of gzip streams, sorts with parity, compression or groups, `get` and `verify` | 31 sorts, 8 of them also read with a worker killed | Equal bytes |
+| The same with packed, zoned and decimal fields between text and integers, up to 8,000 records | 630 sorts | Equal bytes |
+| The inputs of the first row with up to 150,000 records on five workers: `put` of files and of gzip streams, sorts with parity, compression or groups, `get` and `verify` | 31 sorts, 8 of them also read with a worker killed | Equal bytes |
 | The window loader, the read-ahead of `put`, the notice to parity accumulators and the conversion of CSV cells, by reading | | No defect. Each load of the window loader ends within the tagged record |
 | The five fixes of the [second check of imports and exports](second-check-of-libraries.md), by reading | | Correct. The one for S3 was incomplete, as that check says |
 | Each step of an S3 export, for a stall between a read and the deletion or abort that depends on it | | Two defects, both reproduced |
@@ -43,4 +44,4 @@ Two tests counted the requests for one upload of `_SUCCESS` per attempt. They no
 
 ## Not checked
 
-AWS itself. The comparisons ran without sanitizers, and had no decimal or EBCDIC keys, which the window loader does not handle.
+AWS itself. The comparisons ran without sanitizers, and had no EBCDIC keys.
