@@ -34,7 +34,7 @@ class GroupedRecoveryTest : public ClusterTest {
   void lose_workers(const std::vector<std::size_t>& indexes) {
     const auto count_decisions = [this] { return count_events("recovery_round") + count_events("input_repair_wait"); };
     const std::uint64_t decision_count = count_decisions();
-    for (const std::size_t index : indexes) cluster_.stop_worker(index);
+    cluster_.stop_workers_together(indexes);
     cluster_.run_until("the sort has reacted", [&] { return count_decisions() > decision_count; });
   }
 

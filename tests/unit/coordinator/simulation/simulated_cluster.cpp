@@ -100,7 +100,11 @@ void SimulatedCluster::step_worker(ModelWorker& worker, Link& link) {
         link.to_leader.push_back(std::move(*heartbeat));
     }
   }
-  while (!is_delayed && !link.is_closed && !link.to_leader.empty()) {
+  if (!is_delayed) deliver_to_leader(link);
+}
+
+void SimulatedCluster::deliver_to_leader(Link& link) {
+  while (!link.is_closed && !link.to_leader.empty()) {
     const pb::WorkerMessage message = std::move(link.to_leader.front());
     link.to_leader.pop_front();
     if (message.has_registration()) link.registered_incarnation = message.registration().incarnation();
@@ -176,6 +180,14 @@ void SimulatedCluster::stop_leader(double outage_seconds) {
 void SimulatedCluster::stop_worker(std::size_t index) {
   get_worker(index).stop_process();
   break_connection(index, /*is_reset=*/world.choose_percent(70));
+}
+
+void SimulatedCluster::stop_workers_together(const std::vector<std::size_t>& indexes) {
+  for (const std::size_t index : indexes) {
+    links_[index].to_leader.push_back(get_worker(index).make_heartbeat(/*is_forced=*/true).value());
+    deliver_to_leader(links_[index]);
+    stop_worker(index);
+  }
 }
 
 void SimulatedCluster::restart_worker(std::size_t index) {

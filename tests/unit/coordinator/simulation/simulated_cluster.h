@@ -53,6 +53,8 @@ class SimulatedCluster final : public CoordinatorEnvironment {
 
   ModelWorker& get_worker(std::size_t index) { return *world.workers.at(index); }
   void stop_worker(std::size_t index);
+  // The connected workers at `indexes` send a last heartbeat now, so their failure timeouts expire in the same tick.
+  void stop_workers_together(const std::vector<std::size_t>& indexes);
   void restart_worker(std::size_t index);
   // Restarts all workers with this memory limit.
   void set_worker_memory(std::uint64_t memory_bytes);
@@ -82,6 +84,7 @@ class SimulatedCluster final : public CoordinatorEnvironment {
   };
 
   void step_worker(ModelWorker& worker, Link& link);
+  void deliver_to_leader(Link& link);
   Link* find_link(ConnectionId connection);
 
   double get_monotonic_seconds() override { return world.seconds; }
