@@ -92,10 +92,10 @@ pb::WorkerMessage ModelWorker::make_registration() {
   return message;
 }
 
-std::optional<pb::WorkerMessage> ModelWorker::make_heartbeat() {
+std::optional<pb::WorkerMessage> ModelWorker::make_heartbeat(bool is_forced) {
   const bool has_changes = std::ranges::any_of(tasks_, [](const auto& entry) { return entry.second.has_changed; });
-  if (!has_changes && settled_dataset_ids_.empty() && world_.seconds - heartbeat_seconds_ < kHeartbeatSeconds)
-    return {};
+  const bool is_due = is_forced || world_.seconds - heartbeat_seconds_ >= kHeartbeatSeconds;
+  if (!has_changes && settled_dataset_ids_.empty() && !is_due) return {};
   if (is_merge_slow && get_round_phase()) disk_busy_seconds_ += world_.seconds - heartbeat_seconds_;
   heartbeat_seconds_ = world_.seconds;
   pb::WorkerMessage message;

@@ -38,8 +38,8 @@ class ModelWorker {
   bool is_executing() const { return incarnation != 0 && !is_paused; }
 
   pb::WorkerMessage make_registration();
-  // Returns nothing if no heartbeat is due.
-  std::optional<pb::WorkerMessage> make_heartbeat();
+  // Returns nothing if no heartbeat is due, unless `is_forced`.
+  std::optional<pb::WorkerMessage> make_heartbeat(bool is_forced = false);
   void handle_message(const pb::CoordinatorMessage& message);
   // Does the work of one substep.
   void run_rounds();
