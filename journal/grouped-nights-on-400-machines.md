@@ -179,3 +179,25 @@ For each input byte, the disks moved 1.47 bytes and the uplinks 0.72. At 229 s, 
 
 Do the cures bring the two plain nights to their targets: 40 TB in 560 s, and 100 TB with a destroyed machine in 1,500 s? Neither has run with any of them.
 The same cluster is loaded again, with a new seed for the faults and the data.
+
+## The fifth night: 40 TB in 750 s
+
+Commit c0c879de, one run of the ordinary night, without a further loss. `verify --input` passed. 0.5.0 took 957 s, the target is 560, and the planner predicted 534.
+The limit is 462 s, so the night took **1.62 times** that. The hosts starved far more machines than in any earlier night, and that fault is not part of the ordinary night.
+
+| Rounds | Seconds | Half, 90%, last | Uplinks, disks, CPU | What ended them |
+| --- | --- | --- | --- | --- |
+| Link check and sample | to 7 | | | The slow link, and two workers that the preceding sort had marked, got no range |
+| Distribution 1 | to 58 | | 93%, 64%, 12% | A connection of a starved machine stalled |
+| Distribution 2 | to 238 | | 92%, 85%, 13% | Another one stalled, so that machine was evicted |
+| Distribution 3 | to 331 | 270, 322, 331 | 37%, 41%, 5% | Two late senders, and the disk that turned 10 times slower |
+| Distribution 4 | to 355 | 341, 346, 353 | 44%, 57%, 5% | Complete |
+| Merges 5 to 7 | to 644 | | 83 to 87%, 79 to 83%, 13% | The rule for saturated members, which took 14 ranges |
+| Merge 8 | to 748 | 669, 743, 746 | 32%, 30%, 5% | Complete |
+
+For each input byte, the disks moved 3.69 bytes and the uplinks 2.04, and 0.244 were stored as parity.
+
+1. **The distribution took 355 s instead of about 260.** The evicted machine's input was rebuilt in round 3, and another starved machine was 60 s late there. The stalls came with
+   [overflowing socket buffers](rack-windows.md#a-starved-receiver-overflowed-its-sockets).
+2. **One rack merged 75 s longer than the median.** It had three starved machines. Two had lost their ranges, but still paced it as holders.
+3. **The rule for saturated members gained little, if anything.** The output grew by 0.32% each second before it first acted, and by 0.33 to 0.36% afterwards, and its three changes of rounds cost about 8 s each.

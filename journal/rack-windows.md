@@ -76,3 +76,12 @@ wait, the second with its eviction. That run took 221 s, at a load of up to 450.
 In two nights the slow link was marked after 1.8 and 2.2 s instead of 12.7, and no other was. Processors are not checked: those that were slow on 400 machines were slow in episodes.
 
 The sample of 10 to 17 s did not return on 400 machines with 40 TB, so its cause is still unknown. Each worker now logs `sample_taken` with its times.
+
+## A starved receiver overflowed its sockets
+
+A grant expires after a quarter of a second without a byte, so that a slow sender cannot hold the window. On [400 machines](grouped-nights-on-400-machines.md#the-fifth-night-40-tb-in-750-s), one
+receiver had a core that was never idle, and a third of it stolen. It let 6,500 grants expire in four minutes, and issued a new one for each, so that hundreds of senders could have a grant at once. Its kernel reached the limit of
+TCP's memory five times and dropped 2,355 segments. Two connections stalled, and the machine was evicted.
+
+Grants now expire only while less than four windows of expired pages are outstanding. In the next night the same machine was as starved, and had no memory pressure and no dropped segment in its first three minutes.
+**A connection still stalled after a minute.** The network thread got 6% of the core, and needed 49 s for its 398 handshakes, so the overflow was not the only cause.
