@@ -136,7 +136,7 @@ The changes were measured together, with a choice every 64 frames.
 
 On 16 cores a sort is still slower, probably because the stripes are compressed one after the other, each with a serial compaction and CRC.
 With a choice every 256 frames and a later sort engine, it took 1.09 to 1.18 s instead of 1.23 to 1.30. The ratio then was 0.97 to 1.15, but mostly because the plain sort
-took 1.03 to 1.13 s instead of 0.76, on another machine of that kind. That was not explained.
+took 1.03 to 1.13 s instead of 0.76, on another machine of that kind. The cause was [huge pages for the worker's files](command-times.md#a-regression-that-had-already-ended).
 
 **The modelled hard disks.** The disks were busy for 23.4 s in each run, so the rest was time in which they waited for the CPU. The sort took 31.0 s with
 67 CPU seconds with the first packed codec at a load of 54, and 29.3 s with 55 CPU seconds without the slow copies, at a load of 81. Two later runs took 29.1 and 36.6 s

@@ -160,7 +160,7 @@ that mode on Linux 6.1 without refusing shared mappings, but a reader can open i
 These gained nothing beyond the noise (one run each): all network threads of the worker from the start, buffers that fit the cache for `verify`, `export`
 and the mount, and a kernel read-ahead of 1 MiB. About 0.08 s of `verify` does not depend on the size, so it scans at about 18 GB/s.
 
-Several files for each disk did not help `put` either (1.8, 3.2 and 3.0), and were removed. Its limit was not found.
+Several files for each disk did not help `put` either (1.8, 3.2 and 3.0), and were removed. A [later comparison](command-times.md#put-of-a-file) showed a gain, and they returned.
 
 Sixteen readers with `O_DIRECT` reach 2.9, 3.0 and 3.1 GB/s, against 4 to 5 of `get`. So the page cache is not the only limit below the aim of 8.
 
