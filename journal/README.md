@@ -73,6 +73,7 @@ called the accumulator.
 - [cpu-limits](cpu-limits.md): What limits the CPU time, and cures that gained nothing. **Partly removed.** libgcrypt has been removed.
 - [buckets-in-memory](buckets-in-memory.md): One sort instead of two for records that fit, huge pages on tmpfs, and the roofline after both.
 - [many-cores](many-cores.md): Parallel spills, the serial parts of the merge, and the roofline of a sort on tmpfs.
+- [command-times](command-times.md): Every command on input that it was not tuned for, and four gaps that this closed.
 - [sort-file-on-tmpfs](sort-file-on-tmpfs.md): Why `sort-file` had become slower in memory.
 
 ## Recovery
@@ -213,6 +214,7 @@ called the accumulator.
 - [comparison-0.3.0-0.4.0](comparison-0.3.0-0.4.0.md): Wall time and CPU time of healthy sorts, alternating between the two releases.
 - [comparison-0.4.0-0.4.1](comparison-0.4.0-0.4.1.md): The ordinary night on both releases, alternately, and a regression that the comparison found.
 - [comparison-0.4.1-0.5.0](comparison-0.4.1-0.5.0.md): What the fixes after 0.4.1 cost.
+- [comparison-0.5.0-0.6.0](comparison-0.5.0-0.6.0.md): The main job on three versions, one machine against its limits, and the time of every command.
 
 ## Tests and checks
 
