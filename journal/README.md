@@ -242,6 +242,7 @@ called the accumulator.
 - [second-check-of-libraries](second-check-of-libraries.md): Imports and exports under faults, the Parquet writer, libcurl and Linux 6.1; a late cleanup that deleted an export, and absent keys taken for 0.
 - [second-check-of-fixes](second-check-of-fixes.md): The last fixes and the faster sort against an independent one; two stalled steps of an S3 export that damaged a later replacement.
 - [second-check-of-tokens-and-failovers](second-check-of-tokens-and-failovers.md): Tokens through failovers and restores, and divided exports; two ways in which a replaced catalog accepted old tokens.
+- [second-check-of-sorts](second-check-of-sorts.md): Sorts and joins against NumPy under power losses, network partitions and full disks.
 - [check-of-sorts-and-buckets](check-of-sorts-and-buckets.md): Both exchanges and `sort-file` against NumPy under faults, and the frame codec on corrupt input.
 
 ## The code
