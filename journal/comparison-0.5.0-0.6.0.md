@@ -63,7 +63,7 @@ The limit is a parallel copy in the same run, half of it beyond the memory, and 
 | Beyond the memory | 3.5 GB/s allow 4.6 core-seconds per GB. The first pass sorts each record twice. | That pass alone takes 2.2 to 2.4 s, and the target allows 2.3 s for both. |
 | TLS and parity | The same 4.6. With four workers, parity is as large as the data, and 2.3 bytes cross a socket for each sorted one. | `perf` on a loaded Xeon: 44% in the network threads, 21% in the disks', 9% in parity, and no function above 4.3%. |
 | `mount` | The kernel's page cache, and five copies of each byte. | A FUSE server that answers from a constant buffer reaches [2.2 to 2.6 GB/s](mount.md#many-cores-and-the-other-commands). |
-| `verify` | The target equals the plain read of this machine, and `verify` also computes two CRCs. | The limits above. A `verify` of 100 KB takes 0.06 s (last table), and this one 0.37 s. |
+| `verify` | The target equals the plain read of the test machine, and `verify` also computes two CRCs. | The limits above. A `verify` of 100 KB takes 0.06 s (last table), and this one 0.37 s. |
 | `export` | It reads, checks and writes each byte, where the copy only moves it within a core's cache. | Not profiled again |
 | `put` | The client reads, hashes and checks each byte, and both ends copy it through a socket. | `perf` on a loaded Xeon: 2.7 core-seconds per GB in both processes, of the 3.2 that 5 GB/s allow, and three network threads in each. |
 
