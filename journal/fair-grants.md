@@ -98,7 +98,7 @@ sudo bench/night_benchmark.py --nodes 32 --input-mb 70 --memory-mb 160 --mtu 900
 
 ## What is left
 
-- **It has not run on 400 machines.**
+- On [400 machines](grouped-nights-on-400-machines.md#the-fourth-night-100-tb-of-compressed-transactions), 80% of the senders stayed within 4% of each other. No run there has isolated the order of grants.
 - The remaining tail belongs to workers with nearly twice the input, whose disks need over 40 s, and probably to those with a repaired file on one disk. For the latter
   I tried counting the busiest disk's bytes for every disk, and partitioning that disk's chunks first. Its one run, the last row,
   was no faster than the row above it.

@@ -201,3 +201,36 @@ For each input byte, the disks moved 3.69 bytes and the uplinks 2.04, and 0.244 
    [overflowing socket buffers](rack-windows.md#a-starved-receiver-overflowed-its-sockets).
 2. **One rack merged 75 s longer than the median.** It had three starved machines. Two had lost their ranges, but still paced it as holders.
 3. **The rule for saturated members gained little, if anything.** The output grew by 0.32% each second before it first acted, and by 0.33 to 0.36% afterwards, and its three changes of rounds cost about 8 s each.
+
+## The sixth night: 100 TB in 1,802 s
+
+Commit 9ccee36e, one run, on the machines of the fifth night. All processes had been restarted and calibrated, and no small sort came first. A machine was destroyed at about 1,470 s, when four fifths of
+the output were written. `verify --input` passed. 0.5.0 took 2,677 s, **the target of 1,500 s is missed,** and the planner predicted 1,319. The limit is 1,155 s, so the night took **1.56 times** that.
+
+| Rounds | Seconds | Half, 90%, last | Uplinks, disks, CPU | What ended them |
+| --- | --- | --- | --- | --- |
+| Link check and sample | to 7 | | | The slow link was found before the first round |
+| Distribution 1 | to 71 | | 90%, 69%, 13% | A connection of a starved machine stalled |
+| Distribution 2 | to 554 | | 90%, 95%, 11% | So did one of another |
+| Distribution 3 | to 578 | | 72%, 81%, 10% | That machine stalled again, and was evicted |
+| Distribution 4 | to 751 | Half had ended at 719 | 55%, 68%, 7% | A third starved machine |
+| Distribution 5 | to 807 | 762, 800, 806 | 14%, 26%, 3% | Two late senders with starved processors, and the disk that turned 10 times slower |
+| Distribution 6 | to 854 | 827, 839, 853 | 38%, 50%, 4% | Complete |
+| Merge 7 | to 1,487 | | 83%, 89%, 12% | The destroyed machine |
+| Distribution 8 | to 1,511 | 1,502, 1,505, 1,511 | 13%, 51%, 3% | Complete |
+| Merge 9 | to 1,800 | 1,641, 1,790, 1,795 | 52%, 54%, 7% | Complete |
+
+For each input byte, the disks moved 4.32 bytes and the uplinks 2.06, and 0.216 were stored as parity. The commit followed the last round after 2.7 s.
+
+What stands between this night and the target:
+
+1. **The distribution took 854 s instead of about 630.** Round 2 completed 74% of the input in 482 s, with the disks 95% busy. Starved machines then ended three rounds, and the last 20% took 300 s. The slow disk
+   has a part in the last 100 s, because it held input that had to be scanned again.
+2. **Three racks merged at 6.6 MB/s for each member, and the other five at 8.6 to 9.1: about 150 s.** From 960 to 1,250 s, their median member's busiest disk was 75 to 78% busy, against 95 to 98% in the others, so some member paced them. Each of the three has machines that were
+   starved at other times. **That cause is likely, and not shown:** no processor was named as slow then, the rule for saturated members did not act, and the hosts' counters were not kept.
+3. **The destroyed machine cost about 55 s:** 45 s until the merge ran again, and a sixth of its rate while the input was repaired and 77 GB were encoded again.
+
+The five other racks were limited by their disks, which would have needed about 690 s for the merge. With a distribution of 630 s and the loss, that adds up to about 1,380 s. So the design can meet the target on machines that
+keep their processors, but no run has shown it. On this test bed, a group is as slow as its slowest holder, and no group can take over the keys of another.
+
+The forecast was poor in the merge. It varied between 580 and 1,420 s while about 750 were left, and the progress stood at 69% for five minutes.

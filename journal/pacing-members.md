@@ -37,7 +37,8 @@ limit already, which slowed the groups. For that it blamed further members, with
 
 ## The rule against the recorded nights
 
-The present rule has not run on 400 machines. These figures come from the hosts' counters and the status of both nights.
+The present rule took 14 ranges in the [fifth night](grouped-nights-on-400-machines.md#the-fifth-night-40-tb-in-750-s), for little gain, and none in the sixth, although three groups were slow.
+The following figures come from the hosts' counters and the status of the first two nights.
 
 | Question | Answer | Consequence |
 | --- | --- | --- |
